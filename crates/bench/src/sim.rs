@@ -219,7 +219,7 @@ impl SimArgs {
         let timing = &mut settings.timing;
         timing.link_interval = tuning.link_interval_us.map_or(timing.link_interval, Duration::from_micros);
         timing.tick = tuning.link_interval_us.map_or(timing.tick, Duration::from_micros);
-        timing.lent_epoch_interval.take_if(|_| tuning.epoch_interval_us.is_some());
+        timing.packed_epoch_interval.take_if(|_| tuning.epoch_interval_us.is_some());
         timing.longest_epoch_interval =
             tuning.epoch_interval_us.map_or(timing.longest_epoch_interval, Duration::from_micros);
         timing.epoch_interval = tuning.epoch_interval_us.map_or(timing.epoch_interval, Duration::from_micros);

@@ -54,12 +54,8 @@ impl Cluster {
         settings.limits.resting_bytes = 400;
         let files =
             self.disks[usize::from(id.0)].iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect();
-        let boot = Boot {
-            incarnation: Incarnation(self.rng.u64(..)),
-            seed: self.rng.u64(..),
-            files,
-            borrowed: Vec::new(),
-        };
+        let boot =
+            Boot { incarnation: Incarnation(self.rng.u64(..)), seed: self.rng.u64(..), files, store: None };
         if self.nodes[usize::from(id.0)].replace((Node::new(self.now, settings, boot), self.now)).is_some() {
             self.in_flight.retain(|(from, to, _)| ![*from, *to].contains(&id));
             self.ids().filter(|&peer| peer != id).for_each(|peer| self.break_links(peer, id));
@@ -174,7 +170,7 @@ fn operate(disk: &mut Disk, file: File, op: Op) -> Vec<u8> {
     };
     match op {
         Op::Allocate { len } => grown(len as usize),
-        Op::Lend { .. } | Op::Collect { .. } | Op::IsBorrowed | Op::WriteLent(_) => {}
+        Op::Keep { .. } | Op::Survey { .. } | Op::ReadStore { .. } => unreachable!("it has no store"),
         Op::Write { offset, data, .. } => {
             grown(offset as usize + data.len());
             disk.entry(file).or_default()[offset as usize..][..data.len()].copy_from_slice(&data);

@@ -535,13 +535,13 @@ fn commit_on_slow_disks(setup: Setup) {
 #[test]
 fn a_hub_whose_flush_for_its_members_hangs_loses_its_role() {
     for nodes in [3, 5, 9] {
-        let mut story = Story::with(Setup { shared_devices: true, ..Setup::new(nodes) });
+        let mut story = Story::with(Setup { stores: true, ..Setup::new(nodes) });
         let hub = story.view().cells[0].hub;
         let member = story.nodes().into_iter().rfind(|&node| node != hub).unwrap();
         story.commit(member, txn().add("berth", 1));
         story.run_for(ms(500));
         let booking = story.submit(member, txn().add("berth", 1));
-        story.set_disk_trouble(hub, Some(DiskTrouble::SlowFlushes(ms(3_600_000))));
+        story.set_disk_trouble(hub, Some(DiskTrouble::SlowPacks(ms(3_600_000))));
         story.expect_commit(booking);
         keep_committing(&mut story, member, 5);
         assert!(story.roles(hub).is_empty(), "{nodes} nodes");
@@ -552,7 +552,7 @@ fn a_hub_whose_flush_for_its_members_hangs_loses_its_role() {
 fn a_hub_keeps_its_role_if_all_flushes_are_about_as_slow_as_a_hung_one() {
     for millis in [700, 1300, 1950] {
         let disk = DiskModel { sync: ms(millis), jitter: 0.2, ..DiskModel::default() };
-        let setup = Setup { shared_devices: true, disk, ..Setup::new(9).spread(3, 1) };
+        let setup = Setup { stores: true, disk, ..Setup::new(9).spread(3, 1) };
         let mut story = Story::with(setup.with(|settings| settings.cell_size = Some(3)));
         let view = story.view().id;
         for node in story.nodes().into_iter().cycle().take(160) {

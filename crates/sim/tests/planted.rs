@@ -40,12 +40,12 @@ macro_rules! caught {
         })*
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
-        /// named here, so skewed ones, `log/lending.rs`, the core's `log/store/tests.rs`,
+        /// named here, so skewed ones, `log/stores.rs`,
         /// `cancelled_handoffs.rs`, `random/expiry.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::HostExpiredCall | Bug::KeepEveryRun
-            | Bug::CountWithoutReceipt | Bug::CountUnheardLender | Bug::LeaveLoanOpen | Bug::ReportBeforeRecalling | Bug::ReuseBorrowedSegment
-            | Bug::TrustLateWrite | Bug::WriteBehindLateListing | Bug::LendOverLateRecord | Bug::LendOverStray | Bug::ListOlderCopy
-            | Bug::LendRestOverStray | Bug::SkipFlushOfLoans | Bug::LoanOutlivesLender
+            | Bug::CountUnheardSharer | Bug::CountWithoutBookmark | Bug::LeaveStoreUnsealed | Bug::ReportBeforeFollowing
+            | Bug::LeaveBookmarksOpen | Bug::ListBeforeBookmark | Bug::BookmarkBeforeOwnWrites | Bug::TrustAnyStore
+            | Bug::TrustOldBookmark | Bug::MarkBeforeSync | Bug::LookForSealFirst
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::NeverYield | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart

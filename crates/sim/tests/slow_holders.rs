@@ -308,11 +308,11 @@ fn a_role_that_makes_each_holder_slow_changes_hands_ever_more_seldom() {
 /// `is_slow` is given each node, and one of the hubs. It says whose flushes for their members take 400 ms.
 /// Returns whether the view lasts.
 fn view_outlasts_slow_flushes(is_slow: impl Fn(NodeId, NodeId) -> bool) -> bool {
-    let setup = Setup { shared_devices: true, ..Setup::new(18).spread(3, 1) };
+    let setup = Setup { stores: true, ..Setup::new(18).spread(3, 1) };
     let mut story = Story::with(setup.with(|settings| settings.cell_size = Some(6)));
     let view = story.view();
     for node in story.nodes().into_iter().filter(|&node| is_slow(node, view.cells[2].hub)) {
-        story.set_disk_trouble(node, Some(DiskTrouble::SlowFlushes(ms(400))));
+        story.set_disk_trouble(node, Some(DiskTrouble::SlowPacks(ms(400))));
     }
     for node in story.nodes().into_iter().cycle().take(100) {
         story.submit(node, txn().add("berth", 1));

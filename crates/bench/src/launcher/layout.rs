@@ -52,7 +52,7 @@ impl HostList {
 }
 
 pub(super) fn test_config(dir: &Path, topology: &Topology, hosts: Option<&HostList>) -> Result<Config> {
-    let config = match hosts {
+    let mut config = match hosts {
         Some(hosts) => hosts.config(topology)?,
         None => {
             let ports = ports::claim(dir, PORTS_PER_NODE * topology.nodes)?;
@@ -60,6 +60,7 @@ pub(super) fn test_config(dir: &Path, topology: &Topology, hosts: Option<&HostLi
             Config::new(nodes.map(|(id, ports)| placed(topology, id, LOOPBACK, ports)).collect())
         }
     };
+    config.name_stores();
     Ok(Config { test_cluster: true, ..config })
 }
 

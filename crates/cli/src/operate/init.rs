@@ -39,6 +39,7 @@ pub struct InitArgs {
 pub fn run(args: InitArgs) -> Result<()> {
     let mut config = Config::new(place_nodes(&args)?);
     config.prefer_roles_on(&Vec::from_iter(args.prefer_roles.iter().copied().map(NodeId)))?;
+    config.name_stores();
     config.validate()?;
     DirBuilder::new().recursive(true).mode(0o700).create(&args.dir).context("cannot create the directory")?;
     let (_lock, file) = (cluster::lock(&args.dir)?, args.dir.join(CONFIG_FILE));

@@ -338,8 +338,8 @@ impl Epochs {
         }
         self.timed.get_or_insert((self.open, cx.now));
         (self.open, self.calls, self.bytes, self.wanted) = (self.open.next(), 0, 0, false);
-        let if_lent = cx.settings.timing.lent_epoch_interval.filter(|_| cx.quorum_lends);
-        cx.outbox.pace.epoch = if_lent.unwrap_or_else(|| self.interval(&cx.settings.timing));
+        let if_packed = cx.settings.timing.packed_epoch_interval.filter(|_| cx.quorum_is_in_stores);
+        cx.outbox.pace.epoch = if_packed.unwrap_or_else(|| self.interval(&cx.settings.timing));
         self.next_close = cx.now + cx.outbox.pace.epoch;
     }
 

@@ -6,17 +6,20 @@ use super::recovery::rewrite;
 use super::space::Meter;
 use super::store::FragmentStore;
 use crate::context::Context;
+use crate::types::disk::Tenure;
+use crate::types::messages::ToFanout;
 use crate::types::recovery_point::ViewTag;
 use crate::types::view::View;
-use crate::types::{Epoch, Incarnation, NodeId, Time};
+use crate::types::{Epoch, NodeId, Time};
 
 pub(super) struct HubLink {
     pub tag: ViewTag,
     pub hub: NodeId,
     pub live: bool,
     pub greeted: bool,
-    /// The hub's process, if it can write this member's segments.
-    pub borrower: Option<Incarnation>,
+    /// Since the last hello: whether the hub has been told of this member's store, and what of its bookmark.
+    has_named_store: bool,
+    bookmarked: Option<(Tenure, Epoch)>,
     /// When to say hello or report again.
     pub repeat_at: Time,
     /// What the hub was last told that this member needs.
@@ -41,7 +44,8 @@ impl HubLink {
             hub,
             live: false,
             greeted: false,
-            borrower: None,
+            has_named_store: false,
+            bookmarked: None,
             repeat_at: cx.now,
             needs: None,
             heard_from_hub: false,
@@ -51,6 +55,26 @@ impl HubLink {
             members: view.members.len(),
             marking: Marking::new(view, cx.me),
             meter: Meter::default(),
+        }
+    }
+
+    /// A hello makes the hub forget the member's store.
+    pub fn note_greeting(&mut self, store: &mut FragmentStore) {
+        (self.has_named_store, self.bookmarked) = (false, None);
+        self.marking.note_greeting();
+        store.set_offer(None);
+    }
+
+    /// In a pair a member marks only what the other has, so there is no store for that.
+    pub fn join_store(&mut self, cx: &mut Context, store: &mut FragmentStore) {
+        let Some(id) = cx.store.filter(|_| self.greeted && self.live && self.members > 2) else { return };
+        if !self.has_named_store && store.has_room_for_bookmark() {
+            self.has_named_store = true;
+            cx.send(self.hub, ToFanout::InStore(id));
+        }
+        if let Some((tenure, epoch)) = store.join(cx).filter(|&news| Some(news) != self.bookmarked) {
+            self.bookmarked = Some((tenure, epoch));
+            cx.send(self.hub, ToFanout::Bookmarked(tenure, epoch));
         }
     }
 

@@ -20,11 +20,11 @@ pub(super) struct Marking {
     tag: ViewTag,
     is_alone: bool,
     /// So many marks show that an epoch was durable.
-    quorum: u16,
+    pub quorum: u16,
     partner: Option<Partner>,
     /// The newest epoch that this process has synced, and those that it has not acknowledged.
     newest: Epoch,
-    pub unacknowledged: Vec<Epoch>,
+    unacknowledged: Vec<Epoch>,
 }
 
 struct Partner {

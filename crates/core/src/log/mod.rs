@@ -9,7 +9,8 @@
 //! rebuild them. Each [`fanout`] batches its members' fragments, each member's [`server`] syncs its fragment
 //! batch, and the epoch is durable once k + ⌊N/2⌋ have: lose any f, and k remain. Meanwhile each [`home`] merges the
 //! writes to its shards, and applies them once they are durable. Checkpoints go in the same log. Every view
-//! begins with [`recovery`], which decides what counts of the views before.
+//! begins with [`recovery`], which decides what counts of the views before. Members that share a disk may have one of
+//! them write for all, in a [store](shared).
 
 mod block;
 mod census;
@@ -31,6 +32,7 @@ pub mod salvage;
 mod scan;
 mod scatter;
 mod server;
+mod shared;
 mod space;
 mod standby;
 mod store;
@@ -44,7 +46,7 @@ use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
 use crate::types::memory::{DiskRation, Memory};
-use crate::types::messages::{Lineage, LogMessage};
+use crate::types::messages::{Lineage, LogMessage, ToFanout, ToKeeper};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
@@ -55,6 +57,7 @@ use replica::Replicas;
 use salvage::SavedTables;
 use scan::Scans;
 use server::LogServer;
+use shared::Keeper;
 use standby::Standby;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,8 +71,10 @@ pub(crate) struct Log {
     server: LogServer,
     replicas: Replicas,
     roles: Option<LogRoles>,
-    /// Rounds for lenders that have outlasted their views, with when they began. They show that the disk hangs.
-    old_rounds: Vec<(OpId, Time)>,
+    /// While this node writes its store.
+    keeper: Option<Box<Keeper>>,
+    /// Such writes that have outlasted their tenures, with when they began. They show that the disk hangs.
+    old_packs: Vec<(OpId, Time)>,
     /// Why this node, as the root of that view, refused a rewrite. It says so in the next view too, which does without.
     lack_of_room: Option<(Arc<View>, Trouble)>,
 }
@@ -87,19 +92,20 @@ struct LogRoles {
 }
 
 impl Log {
-    pub fn new(cx: &mut Context, files: &[(File, u64)], borrowed: &[u32]) -> Log {
+    pub fn new(cx: &mut Context, files: &[(File, u64)]) -> Log {
         Log {
-            server: LogServer::new(cx, files, borrowed),
+            server: LogServer::new(cx, files),
             replicas: Replicas::default(),
             roles: None,
-            old_rounds: Vec::new(),
+            keeper: None,
+            old_packs: Vec::new(),
             lack_of_room: None,
         }
     }
 
     /// Seals older views and starts recovery, which ends in [`Log::take_recovery_point`] on one node.
     pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>, disk_is_new: bool) {
-        self.old_rounds.extend(self.round_under_way());
+        self.dismiss_keeper();
         self.lack_of_room.take_if(|(refused, _)| view.id.0 > refused.id.0 + 1);
         if let Some(progress) = self.roles.take().and_then(|old| old.writer?.fanout.progress()) {
             self.server.note(progress);
@@ -127,10 +133,10 @@ impl Log {
         self.lack_of_room.take_if(|(refused, _)| refused.changes_members());
     }
 
-    /// When each began, if it is under way: a write, a read that is waited for, and a hub's round for its lenders.
+    /// When each began, if it is under way: a write, a read that is waited for, and a keeper's write.
     pub fn operations_began(&self, cx: &Context) -> [Option<Time>; 3] {
-        let round = self.old_rounds.first().copied().or(self.round_under_way()).map(|(_, began)| began);
-        [cx.sync_timer.began(), self.server.read_began(), round]
+        let pack = self.old_packs.first().copied().or_else(|| self.keeper.as_ref()?.write_under_way());
+        [cx.sync_timer.began(), self.server.read_began(), pack.map(|(_, began)| began)]
     }
 
     pub fn is_loading(&self) -> bool {
@@ -199,6 +205,7 @@ impl Log {
         let replicas = &mut self.replicas;
         match (message, writer) {
             (LogMessage::Member(message), _) => self.server.receive(cx, from, message),
+            (LogMessage::Keeper(order), _) if from == hub_of(view, cx.me) => self.obey(cx, from, *order),
             (LogMessage::Standby(message), _) => standby.receive(cx, view, replicas, from, message),
             (LogMessage::Root(message), _) => {
                 if let Some(coordinator) = coordinator {
@@ -233,7 +240,7 @@ impl Log {
         self.server.link_broken(cx, peer);
         roles.standby.link_broken(cx, &roles.view, peer);
         if let Some(writer) = &mut roles.writer {
-            writer.fanout.link_broken(cx, peer);
+            writer.fanout.link_broken(cx, &roles.view, peer);
         }
         roles.scans.hub.drop_all_of(cx, &roles.view, peer);
     }
@@ -246,14 +253,13 @@ impl Log {
 
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.server.disk_done(cx, op, &data);
-        self.old_rounds.retain(|&(round, _)| round != op);
-        if let Some(LogRoles { writer: Some(writer), view, .. }) = &mut self.roles {
-            writer.fanout.disk_done(cx, ViewTag::of(view), self.server.marks_mut(), op, &data);
-        }
+        self.old_packs.retain(|&(pack, _)| pack != op);
+        self.keeper.iter_mut().for_each(|keeper| keeper.disk_done(cx, op, &data));
     }
 
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
+        self.keeper.iter_mut().for_each(|keeper| keeper.tick(cx));
         let mut wake = self.server.tick(cx, &self.replicas);
         let Some(LogRoles { view, live, coordinator, writer, standby, scans }) = &mut self.roles else {
             return wake;
@@ -384,7 +390,7 @@ impl Log {
             copying: self.roles.as_ref().is_some_and(|roles| roles.standby.is_copying()),
             disk_bytes: store.disk_bytes(),
             scrubbed_bytes: store.scrubbed_bytes(),
-            is_damaged: store.marks.damaged().is_some(),
+            is_damaged: store.damaged().is_some(),
             damaged_batches: store.damaged_batches(),
             objects,
             object_bytes,
@@ -410,8 +416,16 @@ impl Log {
         (!tables.is_empty()).then_some(SavedTables { recovery_point, lineage: lineage.clone(), tables })
     }
 
-    pub fn holdings(&self, receipts: &[u8]) -> Holdings {
-        self.server.holdings(receipts)
+    pub fn follow_store(&mut self) {
+        self.server.follow_store();
+    }
+
+    pub fn is_following_store(&self) -> bool {
+        self.server.store().is_following()
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        self.server.holdings()
     }
 
     /// On a hub: the tables that it is home to.
@@ -420,8 +434,27 @@ impl Log {
         shards.flat_map(|(roles, writer)| writer.shards(&roles.view, &self.replicas))
     }
 
-    fn round_under_way(&self) -> Option<(OpId, Time)> {
-        self.writer()?.fanout.round_under_way()
+    fn obey(&mut self, cx: &mut Context, hub: NodeId, order: ToKeeper) {
+        let keeper = self.keeper.as_mut().filter(|keeper| keeper.tenure == order.tenure());
+        match (order, keeper) {
+            (ToKeeper::Appoint(tenure, dismissed), _) => {
+                self.dismiss_keeper();
+                let is_its_view = |point: &&RecoveryPoint| point.history.tag().view == tenure.view;
+                let point = self.server.recovery_point().filter(is_its_view).filter(|_| cx.store.is_some());
+                self.keeper = point.map(|point| Box::new(Keeper::new(cx, hub, tenure, dismissed, point)));
+            }
+            (ToKeeper::Pack(tenure, pack), keeper) => {
+                if !keeper.is_some_and(|keeper| keeper.push(pack)) {
+                    cx.send(hub, ToFanout::Resigned(tenure));
+                }
+            }
+            (ToKeeper::Dismiss(_), Some(_)) => self.dismiss_keeper(),
+            (ToKeeper::Dismiss(_), None) => {}
+        }
+    }
+
+    fn dismiss_keeper(&mut self) {
+        self.old_packs.extend(self.keeper.take().and_then(|keeper| keeper.write_under_way()));
     }
 
     fn writer(&self) -> Option<&LogWriter> {

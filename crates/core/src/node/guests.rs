@@ -295,7 +295,7 @@ mod tests {
 
     fn node_with_a_line() -> Node {
         let members = [NodeId(0), HIGH].map(|id| Member { id, site: 0, rack: 0, address: String::new() });
-        let boot = Boot { incarnation: Incarnation(1), seed: 0, files: Vec::new(), borrowed: Vec::new() };
+        let boot = Boot { incarnation: Incarnation(1), seed: 0, files: Vec::new(), store: None };
         let mut node = Node::new(NOW, Settings::new(NodeId(0), members.into()), boot);
         node.line_opened(LineId(1), UserId(0), Rights::Read);
         node

@@ -112,10 +112,19 @@ impl Node {
         self.hub().map(|hub| hub.writable_objects()).unwrap_or_default()
     }
 
-    /// It walks every epoch.
-    /// `receipts` are those that wait with the driver.
-    pub fn holdings(&self, receipts: &[u8]) -> Holdings {
-        self.log.holdings(receipts)
+    /// Has it read what is new in its store, without waiting for its hub's word. Poll it then.
+    pub fn follow_store(&mut self) {
+        self.lull = None;
+        self.log.follow_store();
+    }
+
+    pub fn is_following_store(&self) -> bool {
+        self.log.is_following_store()
+    }
+
+    /// It walks every epoch. In a store, it knows only what it has followed.
+    pub fn holdings(&self) -> Holdings {
+        self.log.holdings()
     }
 
     /// A copy of this node's table of a shard in its view, and the first epoch that is not in it.

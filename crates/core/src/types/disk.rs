@@ -4,12 +4,13 @@
 //! any 512-byte sector of a write that was not synced may be old or new. Contents are the protocol's to
 //! checksum: a disk may also return rubbish.
 
-use super::Incarnation;
-use super::NodeId;
+use super::{NodeId, ViewId};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-/// Offsets and lengths in a [`File::Segment`] are multiples of this, so that a driver can bypass the page
+/// Offsets and lengths in a [`File::Segment`], and of writes to a store, are multiples of this, so that a driver can bypass the page
 /// cache.
 pub const ALIGN: usize = 4096;
 pub const SECTOR: usize = 512;
@@ -25,11 +26,34 @@ pub enum File {
     /// The same marks, in a place that stays as it is when the other files are put back. Each write replaces them all.
     /// A driver that finds its disk replaced by a copy adds those of [`File::Marks`].
     OuterMarks,
-    /// No file, but the loans that this node has made. Its only operation is [`Op::Collect`], which waits for no disk.
-    Lent,
-    /// No file, but other nodes' segments. Its only operation is [`Op::WriteLent`].
-    Borrowed,
+    /// In the node's store, and only for its keeper: [`Op::Allocate`], [`Op::Keep`] and [`Op::Remove`]. Another member's
+    /// process may remove it at any time, which is no error.
+    Kept(StoreFile),
+    /// No file, but the node's store, for [`Op::Survey`].
+    Store,
+    /// The same, for [`Op::ReadStore`]. So no seal waits behind a long read, and no keeper's write.
+    StoreReads,
 }
+
+/// One keeper's time in office. It has files of its own, since it may write to them long after it has been replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tenure {
+    pub view: ViewId,
+    /// Drawn at random.
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StoreFile {
+    Marks(Tenure),
+    Segment(Tenure, u32),
+}
+
+pub type SharedBytes = Arc<ByteBuf>;
+
+/// The same for nodes whose store is one and the same directory.
+pub type StoreId = u64;
 
 #[derive(Debug)]
 pub enum Op {
@@ -50,25 +74,50 @@ pub enum Op {
         len: usize,
     },
     Remove,
-    /// Lets that process overwrite the segment's first `len` bytes, if one flush of the device would make that durable.
-    /// Returns [`YES`] if so. It is asked only of a driver that has called `Node::shares_device`.
-    Lend {
-        loan: LoanId,
-        hub: Incarnation,
-        len: u64,
+    /// For a segment of the store. It writes these parts end to end, and syncs them. Only then it writes the tenure's marks,
+    /// and syncs those. Last it looks for a seal. Returns [`YES`] if the tenure's view has none, and both files have their
+    /// names. With no parts it makes the file of marks.
+    Keep {
+        offset: u64,
+        parts: Vec<SharedBytes>,
+        mark: Vec<u8>,
     },
-    /// Returns the receipts that have come under each of these loans in turn. If it `ends` a loan, it does so first, and
-    /// none comes later. A loan also ends with its lender, before another process can have the disk.
-    Collect {
-        loans: Vec<LoanId>,
-        ends: bool,
+    /// First seals all views before that one, for as long as the machine has power. Then returns [`StoreContents`].
+    Survey {
+        seals_before: ViewId,
+        lists_segments: bool,
     },
-    /// Returns [`YES`] if a borrower can still write to the segment. One that runs soon lets go of a loan that has ended.
-    /// Whatever it writes to a file that has been removed is harmless.
-    IsBorrowed,
-    /// Makes the writes, then flushes the device, and then hands each lender its receipt. Returns a byte for each write:
-    /// [`YES`] if it is durable in the lender's directory, and the receipt came before the loan's end.
-    WriteLent(Vec<LentWrite>),
+    /// Returns these offsets and lengths end to end. Whatever is not there reads as zeros.
+    ReadStore {
+        file: StoreFile,
+        ranges: Vec<(u64, u32)>,
+    },
+}
+
+/// A driver [encodes](StoreContents::encode) it as the result of [`Op::Survey`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoreContents {
+    pub sealed_before: ViewId,
+    /// Each tenure's, whole.
+    pub marks: Vec<(Tenure, ByteBuf)>,
+    pub segments: Vec<(Tenure, u32)>,
+}
+
+impl StoreContents {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("it is plain data")
+    }
+
+    pub(crate) fn decode(result: &[u8]) -> StoreContents {
+        postcard::from_bytes(result).expect("the driver has encoded it")
+    }
+}
+
+impl StoreFile {
+    pub fn tenure(self) -> Tenure {
+        let (StoreFile::Marks(tenure) | StoreFile::Segment(tenure, _)) = self;
+        tenure
+    }
 }
 
 pub const YES: u8 = 1;
@@ -110,18 +159,6 @@ impl DiskSpace {
 /// for the segments that are open or made ready, and for the `views` files.
 pub fn room_for_copy(bytes: u64, segment_bytes: u64) -> u64 {
     bytes.saturating_add(bytes / 16).saturating_add(4 * segment_bytes)
-}
-
-/// The lender, and its number for the loan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LoanId(pub Incarnation, pub u64);
-
-#[derive(Clone, Debug)]
-pub struct LentWrite {
-    pub loan: LoanId,
-    pub offset: u64,
-    pub data: Vec<u8>,
-    pub receipt: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -4,8 +4,8 @@ use super::batch::Batch;
 use super::ids::{Incarnation, NodeId, ViewId};
 use super::membership::Generation;
 use super::messages::{
-    ColdMessage, ControlMessage, LogMessage, Message, PathWord, ToFanout, ToHub, ToLoader, ToLogServer,
-    ToMember, ToStandby,
+    ColdMessage, ControlMessage, LogMessage, Message, PathWord, ToFanout, ToHub, ToKeeper, ToLoader,
+    ToLogServer, ToMember, ToStandby,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -108,7 +108,11 @@ pub enum MessageKind {
     Store,
     Stored,
     Needs,
-    Lend,
+    InStore,
+    Offer,
+    Bookmarked,
+    Pack,
+    Kept,
     Counts,
     StandbyUpdate,
     RecoveryReport,
@@ -136,7 +140,13 @@ impl MessageKind {
             Message::Log(LogMessage::Member(ToLogServer::Store { .. })) => MessageKind::Store,
             Message::Log(LogMessage::Hub(ToFanout::Stored(_))) => MessageKind::Stored,
             Message::Log(LogMessage::Hub(ToFanout::Needs(_))) => MessageKind::Needs,
-            Message::Log(LogMessage::Hub(ToFanout::Lend(_))) => MessageKind::Lend,
+            Message::Log(LogMessage::Hub(ToFanout::InStore(_))) => MessageKind::InStore,
+            Message::Log(LogMessage::Member(ToLogServer::Offer { .. })) => MessageKind::Offer,
+            Message::Log(LogMessage::Hub(ToFanout::Bookmarked(..))) => MessageKind::Bookmarked,
+            Message::Log(LogMessage::Keeper(order)) if matches!(*order, ToKeeper::Pack(..)) => {
+                MessageKind::Pack
+            }
+            Message::Log(LogMessage::Hub(ToFanout::Kept(..))) => MessageKind::Kept,
             Message::Log(LogMessage::Hub(ToFanout::Counts(..))) => MessageKind::Counts,
             Message::Log(LogMessage::Standby(ToStandby::Update { .. })) => MessageKind::StandbyUpdate,
             Message::Log(LogMessage::Hub(ToFanout::Report(_))) => MessageKind::RecoveryReport,

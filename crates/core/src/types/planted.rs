@@ -7,22 +7,24 @@ pub enum Bug {
     AcknowledgeOneShort,
     SkipSeal,
     SkipSync,
-    CountWithoutReceipt,
-    CountUnheardLender,
-    /// A lender reads its receipts and takes its segments back, but lets more receipts come.
-    LeaveLoanOpen,
-    ReportBeforeRecalling,
-    ReuseBorrowedSegment,
-    /// A start lists what it reads of a borrowed segment, and does not sync that.
-    TrustLateWrite,
-    WriteBehindLateListing,
-    LendOverLateRecord,
-    LendOverStray,
-    LendRestOverStray,
-    ListOlderCopy,
+    CountUnheardSharer,
+    CountWithoutBookmark,
+    /// A member reads its store as it enters a view, but leaves no seal there.
+    LeaveStoreUnsealed,
+    ReportBeforeFollowing,
+    /// A member reports with its bookmarks open.
+    LeaveBookmarksOpen,
+    /// An emptied member lists the packs from before its bookmark.
+    ListBeforeBookmark,
+    /// A member makes a bookmark while it has yet to write earlier epochs itself.
+    BookmarkBeforeOwnWrites,
+    /// A member takes a store that is gone, or older than its directory knows, for a sound one.
+    TrustAnyStore,
+    /// A member that is put back lists what the store has gained since.
+    TrustOldBookmark,
     /// These two are a driver's.
-    SkipFlushOfLoans,
-    LoanOutlivesLender,
+    MarkBeforeSync,
+    LookForSealFirst,
     ScanWithoutEpoch,
     /// A restarted node takes its disk for complete.
     TrustOldDisk,

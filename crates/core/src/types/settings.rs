@@ -133,8 +133,8 @@ pub struct Timing {
     /// become durable the span grows, up to the second.
     pub epoch_interval: Duration,
     pub longest_epoch_interval: Duration,
-    /// In place of both, while a write quorum lends. A hub whose disk falls behind writes several epochs at once.
-    pub lent_epoch_interval: Option<Duration>,
+    /// In place of both, while a write quorum is in stores. A keeper whose disk falls behind writes several epochs at once.
+    pub packed_epoch_interval: Option<Duration>,
     /// How long a busy link between role holders may be silent before its packets are rerouted. Off on one
     /// machine: the cluster file's `reroutes` says why.
     pub reroute_after: Option<Duration>,
@@ -158,7 +158,7 @@ impl Default for Timing {
             transfer_interval: Some(Duration::ZERO),
             longest_epoch_interval: Duration::ZERO,
             epoch_interval: Duration::ZERO,
-            lent_epoch_interval: None,
+            packed_epoch_interval: None,
             reroute_after: None,
             widest_rtt: Duration::from_millis(4),
             turn_deadline: Duration::from_millis(200),
@@ -213,7 +213,7 @@ impl Timing {
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = (Duration::from_micros(7) * nodes as u32).max(link_interval * 3);
         let epoch_interval = for_the_disk.max(for_the_hubs);
-        let lent_epoch_interval = (Duration::from_micros(23) * neighbours as u32).max(for_the_hubs);
+        let packed_epoch_interval = (Duration::from_micros(23) * neighbours as u32).max(for_the_hubs);
         let longest_epoch_interval = epoch_interval.max(link_interval * 8);
         // Packets that leave the machine cost more, and only their links ever stand still.
         let is_spread = neighbours < nodes;
@@ -224,8 +224,8 @@ impl Timing {
             transfer_interval: (!is_spread || link_interval.is_zero()).then(|| link_interval * 4 / 3),
             epoch_interval,
             longest_epoch_interval,
-            lent_epoch_interval: (neighbours > 1 && lent_epoch_interval < epoch_interval)
-                .then_some(lent_epoch_interval),
+            packed_epoch_interval: (neighbours > 1 && packed_epoch_interval < epoch_interval)
+                .then_some(packed_epoch_interval),
             reroute_after: is_spread.then(|| longest_epoch_interval + Duration::from_millis(10)),
             ..Timing::default()
         }

@@ -4,7 +4,6 @@
 mod cluster;
 mod elections;
 mod growth;
-mod loans;
 mod log_end;
 mod marks;
 mod spans;
@@ -17,8 +16,6 @@ use harbor_core::quorum::{
     early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_be_durable,
     may_hide_growth, may_keep_code, most_members, witnesses, write_quorum,
 };
-use loans::HubStep::{Flush, Receipt, Write};
-use loans::{LENT_WRITE_SURVIVES, Loans};
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
 use spans::{MARGIN_IS_TRUE, RECOVERS, Spans};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -382,54 +379,6 @@ fn each_rule_of_the_marks_is_needed() {
         let checker = marks.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
         let path = checker.spawn_bfs().join().discovery(property);
         println!("{:?}", path.expect("the changed rule went unnoticed").into_actions());
-    }
-}
-
-const LOANS: Loans = Loans {
-    members: 3,
-    k: 1,
-    views: 3,
-    order: [Write, Flush, Receipt],
-    needs_receipt: true,
-    needs_lender: true,
-    recalls: true,
-    reads_receipts: true,
-    spares_borrowed: true,
-    syncs_borrowed: true,
-};
-
-fn keeps_lent_write(loans: Loans) {
-    let checker = loans.checker().threads(2).spawn_dfs().join();
-    println!("{} members, k = {}: {} states", loans.members, loans.k, checker.unique_state_count());
-    checker.assert_properties();
-}
-
-#[test]
-fn a_write_to_lent_segments_survives() {
-    [LOANS, Loans { k: 2, ..LOANS }].into_iter().for_each(keeps_lent_write);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn a_write_to_lent_segments_survives_among_four() {
-    [1, 2].into_iter().for_each(|k| keeps_lent_write(Loans { members: 4, k, ..LOANS }));
-}
-
-#[test]
-fn each_rule_of_lending_is_needed() {
-    for loans in [
-        Loans { order: [Write, Receipt, Flush], ..LOANS },
-        Loans { order: [Flush, Write, Receipt], ..LOANS },
-        Loans { needs_receipt: false, ..LOANS },
-        Loans { needs_lender: false, ..LOANS },
-        Loans { recalls: false, ..LOANS },
-        Loans { reads_receipts: false, ..LOANS },
-        Loans { spares_borrowed: false, ..LOANS },
-        Loans { syncs_borrowed: false, ..LOANS },
-    ] {
-        let checker = loans.checker().finish_when(HasDiscoveries::AnyOf([LENT_WRITE_SURVIVES].into()));
-        let path = checker.spawn_bfs().join().discovery(LENT_WRITE_SURVIVES);
-        println!("{:?}", path.expect("the weakened rule went unnoticed").into_actions());
     }
 }
 

@@ -38,7 +38,7 @@ fn damage(rng: &mut Rng, file: File, bytes: &mut Vec<u8>) {
     // Both formats go on with a checksum, a version and a length, which may or may not count the header.
     let (magic, header_counts): (&[u8], _) = match file {
         File::Segment(_) => (b"HbLg", true),
-        File::Views(_) | File::Marks | File::OuterMarks | File::Lent | File::Borrowed => (b"HRBVIEWS", false),
+        _ => (b"HRBVIEWS", false),
     };
     let starts: Vec<usize> =
         (0..bytes.len()).step_by(ALIGN).filter(|&at| bytes[at..].starts_with(magic)).collect();

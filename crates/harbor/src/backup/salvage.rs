@@ -8,13 +8,14 @@ use crate::api::bad_objects::mended;
 use crate::api::restore_check::MARKER;
 use crate::api::scan::Listing;
 use crate::config::Config;
-use crate::disk::Remnant;
+use crate::disk::{Remnant, Store};
 use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Hasher};
 use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
 use crate::tree::{OldParts, PartId, Remains, id_of};
+use harbor_core::disk::File;
 use harbor_core::salvage::{Doubt, Findings, Moment, SalvageError, Salvaged, Wreck};
 use harbor_core::{NodeId, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,8 +96,10 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         disk_salt: config.settings_for(config.nodes[0].id)?.disk_salt,
         listed: config.nodes.iter().map(|node| node.id).collect(),
         disks: Vec::new(),
+        stores: Vec::new(),
         tables: Vec::new(),
     };
+    let mut stores = Vec::new();
     let (mut remnants, mut directories, mut table_files, mut empty) = (vec![], vec![], vec![], vec![]);
     let mut seen = BTreeSet::new();
     for source in sources {
@@ -107,6 +110,9 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         if !path.is_dir() {
             wreck.tables.push(tables::read(&path, config)?);
             table_files.push(path);
+        } else if let Some(files) = Store::look(&path, config)? {
+            wreck.stores.push(files.iter().map(|&(file, _)| file).collect());
+            stores.push(BTreeMap::from_iter(files));
         } else if let Some(remnant) = Remnant::open(&path, config)? {
             wreck.disks.push((remnant.node, remnant.files.clone()));
             directories.push((path, remnant.node));
@@ -115,9 +121,17 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
             empty.push(path);
         }
     }
-    let salvaged = wreck.salvage(|disk, file| remnants[disk].read(file));
+    let salvaged = wreck.salvage(|source, file| match file {
+        File::Kept(file) => {
+            let path = &stores[source][&file];
+            let advice = "copy what can be read, or leave it out";
+            std::fs::read(path).map_err(|error| format!("cannot read {}: {error}; {advice}", path.display()))
+        }
+        _ => remnants[source].read(file),
+    });
     let Salvaged { findings, objects, moments } = salvaged.map_err(|error| match error {
         SalvageError::Unreadable(disk, why) => remnants[disk].problem(why),
+        SalvageError::UnreadableStore(why) => Error::DataDir(why),
         SalvageError::NoHistory => Error::DataDir(
             "none of these holds the record of a cluster that has served; give other directories, or restore a backup".into(),
         ),

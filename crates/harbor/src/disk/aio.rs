@@ -29,7 +29,7 @@ pub(super) struct Aio {
 }
 
 /// The kernel's queue. Dropping it waits for the writes in flight.
-pub(super) struct Context(libc::c_ulong);
+struct Context(libc::c_ulong);
 
 /// The kernel's `struct io_event`.
 #[repr(C)]
@@ -94,43 +94,13 @@ impl Aio {
 }
 
 impl Context {
-    pub fn new(depth: usize) -> io::Result<Context> {
+    fn new(depth: usize) -> io::Result<Context> {
         let mut context = 0 as libc::c_ulong;
         // SAFETY: `context` outlives the call.
         match unsafe { libc::syscall(libc::SYS_io_setup, depth, &raw mut context) } {
             ..0 => Err(io::Error::last_os_error()),
             _ => Ok(Context(context)),
         }
-    }
-
-    /// Makes these writes side by side, and waits for them. Returns whether each was made in full. It syncs none.
-    pub fn write_all<'a>(&mut self, writes: impl Iterator<Item = (&'a File, u64, &'a [u8])>) -> Vec<bool> {
-        let numbered = |((file, offset, data), aio_data)| {
-            let mut request = request(file, offset, data);
-            request.aio_data = aio_data;
-            request
-        };
-        let mut requests = Vec::from_iter(writes.zip(0..).map(numbered));
-        let list = Vec::from_iter(requests.iter_mut().map(std::ptr::from_mut));
-        crate::os::count_system_call();
-        // SAFETY: the kernel copies the requests, and this function waits below until it has reported all that it took.
-        let taken = unsafe { libc::syscall(libc::SYS_io_submit, self.0, list.len(), list.as_ptr()) };
-        let mut completions = vec![Completion::default(); taken.max(0) as usize];
-        let mut rest = &mut completions[..];
-        while !rest.is_empty() {
-            let (len, no_timeout) = (rest.len(), std::ptr::null::<libc::timespec>());
-            crate::os::count_system_call();
-            // SAFETY: `rest` has room for `len`.
-            let count = unsafe {
-                libc::syscall(libc::SYS_io_getevents, self.0, len, len, rest.as_mut_ptr(), no_timeout)
-            };
-            rest = &mut rest[count.max(0) as usize..];
-        }
-        let mut are_written = vec![false; requests.len()];
-        for Completion { key, result, .. } in completions {
-            are_written[key as usize] = result as u64 == requests[key as usize].aio_nbytes;
-        }
-        are_written
     }
 }
 

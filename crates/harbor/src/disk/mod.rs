@@ -1,36 +1,31 @@
 //! The core's disk operations, carried out off the loop: in order within each file, side by side across files.
 
 mod aio;
-mod borrowed;
-mod byte_locks;
-mod device;
 mod directory;
 mod extents;
 mod file;
-mod loans;
 mod outer_marks;
+mod owner;
 mod remnant;
 mod space;
+mod store;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use borrowed::LOANS;
 pub(crate) use directory::Directory;
 pub(crate) use remnant::Remnant;
 pub(crate) use space::Space;
+pub(crate) use store::Store;
 
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll, Syncs};
 use aio::Aio;
-use borrowed::Borrowed;
-use device::Device;
 use file::Handle;
-use harbor_core::Incarnation;
-use harbor_core::disk::{File, LentWrite, Op, OpId, OpResult, SECTOR};
-use loans::Lent;
+use harbor_core::disk::{File, Op, OpId, OpResult, SECTOR};
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 use std::collections::VecDeque;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// The `epoll` token on which to call [`Disk::reap`].
@@ -46,12 +41,9 @@ pub(crate) struct Disk {
     aio: Option<Arc<Aio>>,
     wants_aio: bool,
     epoll: Arc<Epoll>,
-    /// `None` unless this node lends to its neighbours, and borrows from them.
-    device: Option<Arc<Device>>,
-    borrowed: Option<Borrowed>,
-    lent: Lent,
+    store: Option<Arc<Store>>,
     pool: BlockingPool,
-    /// For a hub's rounds, which must not wait behind reads. A lone node has none, and syncs its spare marks here.
+    /// For a keeper's packs, which must not wait behind reads. A lone node has none, and syncs its spare marks here.
     writer: BlockingPool,
     on_finished: Arc<dyn Fn(Finished) + Send + Sync>,
     /// Files that are open, or have work.
@@ -86,10 +78,9 @@ struct Batch {
 pub(crate) struct Finished(Batch, io::Result<Vec<u8>>);
 
 impl Disk {
-    /// It takes loans under the name `borrower`, and without one it neither lends nor borrows.
     pub fn new(
         directory: Arc<Directory>,
-        borrower: Option<Incarnation>,
+        store: Option<Store>,
         epoll: &Arc<Epoll>,
         on_finished: impl Fn(Finished) + Send + Sync + 'static,
     ) -> Disk {
@@ -99,18 +90,9 @@ impl Disk {
                  whole file system; for speed, use a volume with a journal, or Linux 6.5 or later"
             );
         }
-        let device = borrower.and_then(|_| Device::of(&directory)).map(Arc::new);
-        let listen = |(me, device)| {
-            Borrowed::listen(me, device, epoll)
-                .inspect_err(|error| tracing::warn!("cannot take loans: {error}"))
-                .ok()
-        };
-        let borrowed = borrower.zip(device.clone()).and_then(listen);
         Disk {
-            device: device.filter(|_| borrowed.is_some()),
-            borrowed,
-            lent: Lent::default(),
-            writer: BlockingPool::new("harbor-lent", 1),
+            store: store.map(Arc::new),
+            writer: BlockingPool::new("harbor-keeper", 1),
             aio: open_aio(&directory, epoll),
             wants_aio: true,
             epoll: epoll.clone(),
@@ -128,19 +110,19 @@ impl Disk {
         }
     }
 
-    /// Nodes of one machine for which this is the same can lend to each other.
-    pub fn device_id(&self) -> Option<u64> {
-        self.device.as_ref().map(|device| device.id)
-    }
-
     /// Queues an operation for the next [`Disk::start`].
     pub fn push(&mut self, id: OpId, file: File, op: Op) {
         if let (File::Marks, Op::Write { data, .. }) = (file, &op) {
             self.last_marks = [data.first_chunk().copied(), self.last_marks[0]];
             self.directory.outer_marks.note_own(data);
         }
+        // Another keeper will remove this one's files, and their space is not free while they are open.
+        if let Op::Survey { seals_before, .. } = op {
+            let is_sealed = |file| matches!(file, File::Kept(kept) if kept.tenure().view < seals_before);
+            self.files.retain(|&file, queue| !is_sealed(file) || queue.has_work());
+        }
         let queue = self.files.entry(file).or_default();
-        if !queue.busy && queue.waiting.is_empty() {
+        if !queue.has_work() {
             self.startable.push(file);
         }
         queue.waiting.push_back((id, op));
@@ -164,13 +146,9 @@ impl Disk {
             self.pool.run(|| drop(aio));
         }
         for mut batch in self.unsettled.drain(..) {
-            let (device, on_finished) = (self.device.clone(), self.on_finished.clone());
-            let directory = self.directory.clone();
+            let (directory, on_finished) = (self.directory.clone(), self.on_finished.clone());
             brief(Box::new(move || {
-                let result = batch
-                    .handle
-                    .as_mut()
-                    .map_or(Ok(()), |handle| handle.settle(&directory, device.as_deref(), false));
+                let result = batch.handle.as_mut().map_or(Ok(()), |handle| handle.settle(&directory, false));
                 on_finished(Finished(batch, result.map(|()| Vec::new())));
             }));
         }
@@ -180,28 +158,24 @@ impl Disk {
             let is_overwrite = queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op));
             let aio = self.aio.clone().filter(|_| self.wants_aio && is_overwrite);
             let batch = Batch { file, ids, handle: queue.handle.take() };
-            let hub = match op {
-                Op::Write { ref data, sync, .. } => {
+            match &op {
+                Op::Write { data, sync, .. } => {
                     self.bytes_written += data.len() as u64;
-                    self.syncs += u64::from(sync);
-                    None
+                    self.syncs += u64::from(*sync);
                 }
-                Op::Lend { loan, hub, .. } => self.lent.call(loan, file, hub),
-                Op::Collect { loans, ends } => {
-                    let receipts =
-                        self.directory.must_be_in_place().and_then(|()| self.lent.collect(&loans, ends));
-                    (self.on_finished)(Finished(batch, receipts));
-                    continue;
+                Op::Keep { parts, mark, .. } => {
+                    self.bytes_written +=
+                        (parts.iter().map(|part| part.len()).sum::<usize>() + mark.len()) as u64;
+                    self.syncs += 2;
                 }
-                Op::WriteLent(writes) => {
-                    self.write_lent(batch, writes);
-                    continue;
-                }
-                Op::Allocate { .. } | Op::Read { .. } | Op::Remove | Op::IsBorrowed => None,
-            };
+                _ => {}
+            }
+            if matches!(file, File::Kept(_) | File::Store | File::StoreReads) {
+                self.start_in_store(batch, op);
+                continue;
+            }
             let is_brief = aio.is_some();
             let (directory, on_finished) = (self.directory.clone(), self.on_finished.clone());
-            let device = self.device.clone();
             let task: DiskTask = Box::new(move || {
                 // `perform` reports a file that has lost its name.
                 let is_named = |handle: &Handle| directory.inode_of(file).ok() == Some(Some(handle.inode));
@@ -210,14 +184,7 @@ impl Disk {
                     _ => Some(batch),
                 };
                 if let Some(mut batch) = batch {
-                    let result = file::perform(
-                        &directory,
-                        device.as_deref(),
-                        file,
-                        &mut batch.handle,
-                        op,
-                        hub.as_deref(),
-                    );
+                    let result = file::perform(&directory, file, &mut batch.handle, op);
                     on_finished(Finished(batch, result));
                 }
             });
@@ -225,27 +192,32 @@ impl Disk {
         }
     }
 
-    fn write_lent(&mut self, batch: Batch, writes: Vec<LentWrite>) {
-        self.bytes_written += writes.iter().map(|write| write.data.len() as u64).sum::<u64>();
-        self.syncs += 1;
-        let borrowed = self.borrowed.as_mut().expect("only a node that shares its device is lent anything");
-        let (round, on_finished) = (borrowed.round(&self.epoll, writes), self.on_finished.clone());
-        self.writer.run(move || on_finished(Finished(batch, round())));
+    fn start_in_store(&mut self, mut batch: Batch, op: Op) {
+        let store = self.store.clone().expect("only a node that has a store is asked to use it");
+        let (is_pack, on_finished) = (matches!(op, Op::Keep { .. }), self.on_finished.clone());
+        let task = move || {
+            let file = if let File::Kept(file) = batch.file { Some(file) } else { None };
+            let result = store.perform(file, &mut batch.handle, op);
+            on_finished(Finished(batch, result));
+        };
+        if is_pack { self.writer.run(task) } else { self.pool.run(task) }
     }
 
-    /// Takes new loans, and lets go of those that have ended.
-    pub fn review_loans(&mut self) {
-        let Some(borrowed) = &mut self.borrowed else { return };
-        borrowed.accept(&self.epoll);
-        if let Some(ended) = borrowed.take_ended() {
-            self.pool.run(|| drop(ended));
+    fn path_of(&self, file: File) -> PathBuf {
+        match (file, &self.store) {
+            (File::Kept(file), Some(store)) => store.path_of(file),
+            (File::Store | File::StoreReads, Some(store)) => store.path.clone(),
+            _ => self.directory.path_of(file),
         }
     }
 
     /// The scrub's share of work that the protocol knows nothing of.
     pub fn scrub_directory(&mut self) {
-        let directory = self.directory.clone();
+        let (directory, store) = (self.directory.clone(), self.store.clone());
         self.pool.run(move || {
+            if let Some(Err(error)) = store.map(|store| store.refresh_identity()) {
+                tracing::warn!("cannot write the store's identity afresh: {error}");
+            }
             if let Err(error) = directory.refresh_identity() {
                 tracing::warn!("cannot write the directory's identity afresh: {error}");
             }
@@ -255,7 +227,7 @@ impl Disk {
     /// The node acknowledges nothing more. Its outer marks stay, unless it stops `in_order` and its path leads to the same.
     pub fn close(&self, in_order: bool) {
         self.directory.check_path();
-        let is_writing = self.files.get(&File::Marks).is_some_and(|it| it.busy || !it.waiting.is_empty());
+        let is_writing = self.files.get(&File::Marks).is_some_and(DiskQueue::has_work);
         let mut ours = self.last_marks[..=usize::from(is_writing)].iter().flatten();
         if in_order && self.directory.must_be_in_place().is_ok() {
             self.directory.outer_marks.close(|| {
@@ -278,7 +250,7 @@ impl Disk {
     }
 
     pub fn finish(&mut self, Finished(Batch { file, ids, handle }, result): Finished) {
-        let result = result.map_err(|error| format!("{}: {error}", self.directory.path_of(file).display()));
+        let result = result.map_err(|error| format!("{}: {error}", self.path_of(file).display()));
         self.bytes_read += result.as_ref().map_or(0, |data| data.len() as u64);
         if file == File::OuterMarks
             && let Some(sync) = self.directory.outer_marks.sync_spare()
@@ -294,20 +266,17 @@ impl Disk {
         }
         if self.files.len() > MAX_OPEN_FILES {
             // A failed write-back is sure to be reported only through a handle that was open when it failed.
-            // And only a handle shows that a lent segment has lost its name.
             let unsynced = |queue: &DiskQueue| queue.handle.as_ref().is_some_and(|handle| handle.unsynced);
-            self.files.retain(|&other, queue| {
-                other == file
-                    || queue.busy
-                    || !queue.waiting.is_empty()
-                    || unsynced(queue)
-                    || self.lent.has(other)
-            });
+            self.files.retain(|&other, queue| other == file || queue.has_work() || unsynced(queue));
         }
     }
 }
 
 impl DiskQueue {
+    fn has_work(&self) -> bool {
+        self.busy || !self.waiting.is_empty()
+    }
+
     /// Writes that follow each other in the file go as one, so a disk that falls behind syncs less often.
     fn next_batch(&mut self) -> (SmallVec<[OpId; 2]>, Op) {
         let (id, mut op) = self.waiting.pop_front().expect("it has work");

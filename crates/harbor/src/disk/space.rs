@@ -57,8 +57,8 @@ impl Space {
     }
 
     pub fn file_system(&self) -> Option<FileSystemId> {
-        let store = Mounts::read().store_of(&self.directory.path).ok()?;
-        Some(SipHasher13::new().hash(&[&kernel_name()?, store.as_bytes()].concat()))
+        let volume = Mounts::read().volume_of(&self.directory.path).ok()?;
+        Some(SipHasher13::new().hash(&[&kernel_name()?, volume.as_bytes()].concat()))
     }
 
     /// It does not keep the directory locked. Space that cannot be measured is not known to exist.
@@ -86,9 +86,9 @@ impl Space {
 /// Those whose directories this node can see.
 fn sharers(config: &Config, own: &Directory) -> u64 {
     let mounts = Mounts::read();
-    let Ok(store) = mounts.store_of(&own.path) else { return 1 };
+    let Ok(volume) = mounts.volume_of(&own.path) else { return 1 };
     let paths = config.nodes.iter().map(|node| &node.data_dir);
-    let sharing = paths.filter(|path| mounts.store_of(path).is_ok_and(|it| it == store));
+    let sharing = paths.filter(|path| mounts.volume_of(path).is_ok_and(|it| it == volume));
     let directories = sharing.filter_map(|path| fs::metadata(path).ok());
     BTreeSet::from_iter(directories.map(|it| (it.dev(), it.ino()))).len().max(1) as u64
 }

@@ -3,56 +3,43 @@
 use super::*;
 use crate::config::{Config, NodeConfig, Secret};
 use crate::os::Events;
-use harbor_core::NodeId;
-use harbor_core::disk::{ALIGN, LoanId, YES};
+use harbor_core::disk::{ALIGN, StoreContents, StoreFile, Tenure, YES};
+use harbor_core::{NodeId, ViewId};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 
+const TENURE: Tenure = Tenure { view: ViewId(5), id: 7 };
+const SEGMENT: StoreFile = StoreFile::Segment(TENURE, 0);
+
 /// A disk, and the part of a node's loop that drives it.
 struct Rig {
     disk: Disk,
-    name: Incarnation,
     finished: mpsc::Receiver<Finished>,
 }
 
 impl Rig {
     fn new(path: &Path) -> Rig {
+        Rig::with_store(path, None)
+    }
+
+    fn with_store(path: &Path, store: Option<Store>) -> Rig {
         let (epoll, (sender, finished)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
         let directory = Arc::new(Directory::lock(path).unwrap());
-        let name = Incarnation(fastrand::u64(..));
-        Rig {
-            disk: Disk::new(directory, Some(name), &epoll, move |batch| drop(sender.send(batch))),
-            name,
-            finished,
-        }
+        Rig { disk: Disk::new(directory, store, &epoll, move |batch| drop(sender.send(batch))), finished }
     }
 
-    /// `None` unless it can lend and borrow.
-    fn sharing(path: &Path) -> Option<Rig> {
-        Directory::lock(path)
-            .unwrap()
-            .claim(&Config::new(vec![NodeConfig::new(NodeId(0), "")]), NodeId(0))
-            .unwrap();
-        let rig = Some(Rig::new(path)).filter(|rig| rig.disk.device_id().is_some());
-        rig.or_else(|| {
-            eprintln!("skipped: it needs ext4");
-            None
-        })
+    /// Fills that page and the mark with its number. Returns whether that counts. Page 0 only opens the tenure.
+    fn keep(&mut self, page: u8) -> bool {
+        let parts = Vec::from_iter((page > 0).then(|| Arc::new(vec![page; ALIGN].into())));
+        let keep = Op::Keep { offset: u64::from(page) * ALIGN as u64, parts, mark: vec![page; 2 * ALIGN] };
+        self.perform(File::Kept(SEGMENT), keep).unwrap() == [YES]
     }
 
-    fn lend(&mut self, hub: &Rig, number: u64, pages: u64) -> Option<LoanId> {
-        let loan = LoanId(self.name, number);
-        let lend = Op::Lend { loan, hub: hub.name, len: pages * ALIGN as u64 };
-        (self.perform(File::Segment(0), lend).unwrap() == [YES]).then_some(loan)
-    }
-
-    /// Fills that page with its number, which is the receipt too. Returns whether that counts.
-    fn write_lent(&mut self, loan: LoanId, page: u8) -> bool {
-        let offset = u64::from(page) * ALIGN as u64;
-        let write = LentWrite { loan, offset, data: vec![page; ALIGN], receipt: vec![page] };
-        self.perform(File::Borrowed, Op::WriteLent(vec![write])).unwrap() == [YES]
+    fn survey(&mut self, seals_before: u64) -> StoreContents {
+        let survey = Op::Survey { seals_before: ViewId(seals_before), lists_segments: true };
+        postcard::from_bytes(&self.perform(File::Store, survey).unwrap()).unwrap()
     }
 
     fn poll(&mut self) {
@@ -134,88 +121,74 @@ fn a_segment_that_cannot_bypass_the_cache_is_written_through_it() {
     std::os::unix::fs::symlink("/dev/null", dir.path().join("segment-0")).unwrap();
     let (directory, mut handle) = (Directory::lock(dir.path()).unwrap(), None);
     let write = |sync| Op::Write { offset: 0, data: vec![1; ALIGN], sync };
-    file::perform(&directory, None, File::Segment(0), &mut handle, write(false), None).unwrap();
+    file::perform(&directory, File::Segment(0), &mut handle, write(false)).unwrap();
     let synced = Handle { unsynced: false, ..handle.unwrap() };
     assert!(!synced.direct && !is_overwrite(&synced, &write(true)));
 }
 
-#[test]
-fn trap_73_blocks_whose_writing_would_change_metadata_are_not_lent() {
-    // As a copy might be: two pages of data, and then a hole, or blocks that are only reserved.
-    for is_reserved in [false, true] {
-        let Some((_dir, mut member, hub)) = neighbours() else { return };
-        let path = member.disk.directory.path_of(File::Segment(0));
-        std::fs::write(&path, [1; 2 * ALIGN]).unwrap();
-        let copy = std::fs::File::options().write(true).open(path).unwrap();
-        match is_reserved {
-            true => rustix::fs::fallocate(&copy, rustix::fs::FallocateFlags::empty(), 0, 1 << 20).unwrap(),
-            false => copy.set_len(1 << 20).unwrap(),
-        }
-        copy.sync_all().unwrap();
-        let is_lent = |pages| member.lend(&hub, pages, pages).is_some();
-        assert_eq!([1, 2, 3, 4, 257].map(is_lent), [true, true, false, false, false]);
-    }
-}
-
-/// A member and its hub.
-fn neighbours() -> Option<(tempfile::TempDir, Rig, Rig)> {
+/// A member, and a keeper that has opened its tenure.
+fn neighbours() -> (tempfile::TempDir, Rig, Rig) {
     let dir = tempfile::tempdir().unwrap();
-    let (member, hub) = (Rig::sharing(&dir.path().join("member"))?, Rig::sharing(&dir.path().join("hub"))?);
-    Some((dir, member, hub))
-}
-
-fn lend_four_pages(member: &mut Rig, hub: &Rig) -> LoanId {
-    let zeros = Op::Write { offset: 0, data: vec![0; 4 * ALIGN], sync: true };
-    member.perform(File::Segment(0), zeros).unwrap();
-    member.lend(hub, 1, 4).unwrap()
-}
-
-#[test]
-fn trap_70_a_lender_gets_the_receipt_of_every_write_that_counts_and_none_after_the_end() {
-    let Some((_dir, mut member, mut hub)) = neighbours() else { return };
-    let loan = lend_four_pages(&mut member, &hub);
-    assert_eq!([1, 2, 4].map(|page| hub.write_lent(loan, page)), [true, true, false]);
-    assert_eq!(member.perform(File::Lent, Op::Collect { loans: vec![loan], ends: true }).unwrap(), [1, 2]);
-    assert!(!hub.write_lent(loan, 3));
-    let read = Op::Read { offset: 2 * ALIGN as u64, len: ALIGN };
-    assert_eq!(member.perform(File::Segment(0), read).unwrap(), [2; ALIGN]);
+    let config = Config::new(vec![NodeConfig::new(NodeId(0), dir.path())]);
+    let [member, mut keeper] = ["member", "keeper"].map(|name| {
+        let store = Store::open(&dir.path().join("store"), &config, &config.nodes[0]).unwrap();
+        Rig::with_store(&dir.path().join(name), Some(store))
+    });
+    keeper.perform(File::Kept(SEGMENT), Op::Allocate { len: 4 * ALIGN as u64 }).unwrap();
+    assert!(keeper.keep(0));
+    (dir, member, keeper)
 }
 
 #[test]
-fn trap_74_a_segment_is_borrowed_until_the_hub_lets_go_of_it() {
-    let Some((_dir, mut member, mut hub)) = neighbours() else { return };
-    let loan = lend_four_pages(&mut member, &hub);
-    member.perform(File::Lent, Op::Collect { loans: vec![loan], ends: true }).unwrap();
-    let mut is_borrowed = || member.perform(File::Segment(0), Op::IsBorrowed).unwrap() == [YES];
-    assert!(is_borrowed());
-    hub.disk.review_loans();
-    assert!((0..100_000).any(|_| !is_borrowed()));
-    assert!(!hub.write_lent(loan, 1));
-    let read = Op::Read { offset: ALIGN as u64, len: ALIGN };
-    assert_eq!(member.perform(File::Segment(0), read).unwrap(), [0; ALIGN]);
+fn a_keepers_write_counts_until_a_member_seals_its_view_and_that_member_finds_the_last() {
+    let (_dir, mut member, mut keeper) = neighbours();
+    member.survey(5);
+    assert!(keeper.keep(1) && keeper.keep(2));
+    let StoreContents { sealed_before, marks, segments } = member.survey(6);
+    assert_eq!((sealed_before, segments), (ViewId(6), vec![(TENURE, 0)]));
+    assert!(marks == [(TENURE, vec![2; 2 * ALIGN].into())]);
+    assert_eq!(member.survey(4).sealed_before, ViewId(6), "a seal is never lowered");
+    assert!(!keeper.keep(3));
 }
 
 #[test]
-fn trap_70_a_loan_ends_with_its_lender_though_a_child_keeps_the_socket() {
-    let Some((dir, mut member, mut hub)) = neighbours() else { return };
-    let loan = lend_four_pages(&mut member, &hub);
-    assert!(hub.write_lent(loan, 1));
-    let _inherited = std::mem::take(&mut member.disk.lent);
-    drop(member);
-    let successor = Directory::lock(&dir.path().join("member")).unwrap();
-    assert_eq!(successor.borrowed_segments().unwrap(), [0]);
-    assert!(!hub.write_lent(loan, 2));
+fn what_a_store_lacks_reads_as_zeros() {
+    let (dir, mut member, mut keeper) = neighbours();
+    assert!(keeper.keep(3));
+    let ranges = vec![(3 * ALIGN as u64 - 1, 3), (4 * ALIGN as u64 - 1, 2), (1 << 30, 1)];
+    let read = || Op::ReadStore { file: SEGMENT, ranges: ranges.clone() };
+    assert_eq!(member.perform(File::StoreReads, read()).unwrap(), [0, 3, 3, 3, 0, 0]);
+    std::fs::remove_dir_all(dir.path().join("store")).unwrap();
+    assert_eq!(member.perform(File::StoreReads, read()).unwrap(), [0; 6]);
+    assert!(member.survey(6).marks.is_empty() && !keeper.keep(1));
 }
 
 #[test]
-fn a_write_to_a_lent_segment_that_was_deleted_or_replaced_does_not_count() {
-    for spoil in SPOILERS {
-        let Some((_dir, mut member, mut hub)) = neighbours() else { return };
-        let loan = lend_four_pages(&mut member, &hub);
-        assert!(hub.write_lent(loan, 1));
-        spoil(&member.disk.directory.path_of(File::Segment(0)));
-        assert!(!hub.write_lent(loan, 2));
+fn a_write_to_a_store_whose_file_was_deleted_or_replaced_does_not_count() {
+    for (spoil, file) in SPOILERS.into_iter().flat_map(|it| [(it, SEGMENT), (it, StoreFile::Marks(TENURE))]) {
+        let (_dir, _, mut keeper) = neighbours();
+        assert!(keeper.keep(1));
+        spoil(&keeper.disk.path_of(File::Kept(file)));
+        assert!(!keeper.keep(2));
     }
+}
+
+#[test]
+fn a_store_is_refused_to_another_cluster_or_rack_and_so_is_a_folder_of_other_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = NodeConfig::new(NodeId(0), dir.path());
+    let (config, path) = (Config::new(vec![node.clone()]), dir.path().join("store"));
+    let ids = [(); 2].map(|()| Store::open(&path, &config, &node).unwrap().id);
+    assert_eq!(ids[0], ids[1]);
+    let refusal = |path: &Path, config, node| Store::open(path, config, node).err().unwrap().to_string();
+    let (stranger, far) = (Config::new(vec![node.clone()]), NodeConfig { rack: 1, ..node.clone() });
+    assert!(refusal(&path, &stranger, &node).contains("belongs to cluster"));
+    assert!(refusal(&path, &config, &far).contains("a store of its own"));
+    assert!(refusal(dir.path(), &config, &node).contains("not Harbor's"));
+}
+
+fn is_on_ext4(path: &Path) -> bool {
+    rustix::fs::statfs(path).unwrap().f_type == libc::EXT4_SUPER_MAGIC
 }
 
 /// They delete a file, replace it, and move it away.
@@ -233,18 +206,18 @@ const SPOILERS: [fn(&Path); 3] = [
 fn any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced() {
     let dir = tempfile::tempdir().unwrap();
     let directory = Directory::lock(dir.path()).unwrap();
-    if !extents::is_on_ext4(&std::fs::File::open(dir.path()).unwrap()) {
+    if !is_on_ext4(dir.path()) {
         return eprintln!("skipped: it needs ext4");
     }
     for file in [File::Segment(0), File::Views(0)] {
         let mut handle = None;
         let write = |offset, sync| Op::Write { offset, data: vec![1; ALIGN], sync };
-        file::perform(&directory, None, file, &mut handle, write(0, true), None).unwrap();
+        file::perform(&directory, file, &mut handle, write(0, true)).unwrap();
         // A further extent looks like a move.
-        file::perform(&directory, None, file, &mut handle, write(1 << 20, false), None).unwrap();
+        file::perform(&directory, file, &mut handle, write(1 << 20, false)).unwrap();
         let handle = handle.as_mut().unwrap();
         handle.file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        handle.settle(&directory, None, true).unwrap();
+        handle.settle(&directory, true).unwrap();
         assert!(handle.file.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH, "{file:?}");
     }
 }
@@ -254,13 +227,13 @@ fn a_file_has_its_inode_changed_at_every_write_if_the_kernel_hides_its_blocks() 
     let dir = tempfile::tempdir().unwrap();
     let (directory, mut handle) = (Directory::lock(dir.path()).unwrap(), None);
     let write = || Op::Write { offset: 0, data: vec![1; ALIGN], sync: true };
-    file::perform(&directory, None, File::Segment(0), &mut handle, write(), None).unwrap();
+    file::perform(&directory, File::Segment(0), &mut handle, write()).unwrap();
     // A file in memory refuses `FIEMAP`.
     let file = rustix::fs::memfd_create("segment", rustix::fs::MemfdFlags::CLOEXEC).unwrap().into();
     let mut handle = Handle { file, direct: true, is_movable: true, ..handle.unwrap() };
     for write_number in 0..3 {
         handle.file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        handle.settle(&directory, None, true).unwrap();
+        handle.settle(&directory, true).unwrap();
         let modified = handle.file.metadata().unwrap().modified().unwrap();
         assert!(modified > std::time::UNIX_EPOCH, "write {write_number} was not synced in full");
         assert!(!is_overwrite(&handle, &write()), "that sync could hold up the loop");
@@ -322,8 +295,7 @@ fn files_stay_in_the_locked_directory_when_its_path_leads_elsewhere() {
     std::fs::rename(&path, &moved).unwrap();
     std::fs::create_dir(&path).unwrap();
     directory.claim(&config, NodeId(0)).unwrap();
-    let perform =
-        |number, op| file::perform(&directory, None, File::Views(number), &mut None, op, None).unwrap();
+    let perform = |number, op| file::perform(&directory, File::Views(number), &mut None, op).unwrap();
     for number in [0, 1] {
         perform(number, Op::Write { offset: 0, data: vec![7], sync: true });
     }
@@ -343,7 +315,7 @@ fn a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_re
     let read = || Op::Read { offset: 0, len: ALIGN };
     for (file, holds_role) in [(File::Segment(0), false), (File::Segment(0), true), (File::Views(0), false)] {
         for (spoil, op) in
-            SPOILERS.into_iter().flat_map(|spoil| [write(), Op::IsBorrowed, read()].map(|op| (spoil, op)))
+            SPOILERS.into_iter().flat_map(|spoil| [write(), read()].map(|op| (spoil, op)))
         {
             let dir = tempfile::tempdir().unwrap();
             let mut rig = Rig::new(dir.path());
@@ -376,11 +348,11 @@ fn a_file_whose_whole_directory_was_replaced_is_not_written() {
 #[test]
 fn a_read_comes_from_the_disk_though_the_cache_has_the_page() {
     let dir = tempfile::tempdir().unwrap();
-    if !extents::is_on_ext4(&std::fs::File::open(dir.path()).unwrap()) {
+    if !is_on_ext4(dir.path()) {
         return eprintln!("skipped: it needs ext4");
     }
     let directory = Directory::lock(dir.path()).unwrap();
-    let perform = |op| file::perform(&directory, None, File::Views(0), &mut None, op, None).unwrap();
+    let perform = |op| file::perform(&directory, File::Views(0), &mut None, op).unwrap();
     let read_from_disks = || {
         let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
         counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse::<usize>().ok()).unwrap()

@@ -358,11 +358,6 @@ impl Net {
         let challenge = connection.their_challenge;
         let id = (hello.speaker.id, hello.lane);
         let (dialled, same_machine) = (connection.link.is_some(), connection.socket.is_within_this_machine());
-        // Only a Unix socket proves that both ends have one kernel. Any address may be forwarded elsewhere.
-        if self.me.device.is_some() && hello.speaker.device == self.me.device && connection.socket.is_local()
-        {
-            self.events.push(Event::SharesDevice(id.0, hello.speaker.incarnation));
-        }
         self.note_stream(now, token, id, hello)?;
         if dialled {
             self.note_handshake(id, false);

@@ -43,8 +43,6 @@ pub(crate) struct Identity {
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub place: Place,
-    /// Its device within its own machine, if it shares flushes.
-    pub device: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -146,7 +144,6 @@ mod tests {
             id: NodeId(id),
             incarnation: Incarnation(3),
             place: Place::default(),
-            device: None,
         };
         let (secret, challenge) = (Secret::random(), Some([2; 16]));
         let hello = Hello {

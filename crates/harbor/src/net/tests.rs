@@ -18,7 +18,6 @@ struct End {
     resolved: mpsc::Receiver<Resolved>,
     heard: Vec<Option<u64>>,
     batches: Vec<harbor_core::Batch>,
-    shares_device: bool,
     handshakes: Vec<bool>,
 }
 
@@ -58,15 +57,10 @@ impl End {
         let (epoll, (answers, resolved)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
         let (node, incarnation) = (config.node(NodeId(id)).unwrap(), Incarnation(fastrand::u64(..)));
         let clock = Clock::start();
-        let net = Net::new(
-            Arc::new(config.clone()),
-            node,
-            incarnation,
-            None,
-            epoll.clone(),
-            clock,
-            move |answer| drop(answers.send(answer)),
-        );
+        let net =
+            Net::new(Arc::new(config.clone()), node, incarnation, epoll.clone(), clock, move |answer| {
+                drop(answers.send(answer))
+            });
         End {
             net: net.unwrap(),
             epoll,
@@ -74,7 +68,6 @@ impl End {
             resolved,
             heard: Vec::new(),
             batches: Vec::new(),
-            shares_device: false,
             handshakes: Vec::new(),
         }
     }
@@ -99,8 +92,6 @@ impl End {
         events.iter().for_each(|(token, readiness)| self.net.ready(now, token, readiness));
         self.resolved.try_iter().for_each(|answer| self.net.resolved(now, answer));
         self.net.flush(now);
-        let sharing = self.net.events.extract_if(.., |event| matches!(event, Event::SharesDevice(..)));
-        self.shares_device |= sharing.count() > 0;
         self.net.events.retain(|event| {
             if let Event::Handshake(.., goes_on) = event {
                 self.handshakes.push(*goes_on);
@@ -112,7 +103,7 @@ impl End {
                 self.batches.extend(packet.batch_mut().map(std::mem::take).filter(|batch| !batch.is_empty()));
                 Some(number(&packet))
             }
-            Event::Broken(..) | Event::SharesDevice(..) | Event::Unfinished(_) | Event::Handshake(..) => None,
+            Event::Broken(..) | Event::Unfinished(_) | Event::Handshake(..) => None,
         }));
     }
 
@@ -208,24 +199,6 @@ fn neighbours_need_no_tcp_unless_either_end_insists() {
         a.send(1);
         run_until(&mut a, &mut b, |_, b| b.heard == [Some(1)]);
         assert!(a.net.connections.values().all(|connection| connection.socket.remote().is_some() == by_tcp));
-    }
-}
-
-#[test]
-fn trap_72_a_device_is_shared_only_under_one_number_and_one_kernel() {
-    for (by_unix, ours, theirs, shared) in [
-        (true, Some(7), Some(7), true),
-        (true, Some(7), Some(8), false),
-        (true, None, None, false),
-        (false, Some(7), Some(7), false),
-    ] {
-        let config = &both_kinds()[usize::from(by_unix)];
-        let (mut a, mut b) = (End::new(config, 0), End::new(config, 1));
-        (a.net.me.device, b.net.me.device) = (ours, theirs);
-        a.send(1);
-        b.send(2);
-        run_until(&mut a, &mut b, |a, b| a.heard == [Some(2)] && b.heard == [Some(1)]);
-        assert_eq!([a.shares_device, b.shares_device], [shared; 2]);
     }
 }
 

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 /// Where a directory's space comes from. It is the same from all containers of one kernel.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Store(String);
+pub(crate) struct Volume(String);
 
 /// This thread's, by their numbers.
 pub(crate) struct Mounts(BTreeMap<u64, Mount>);
@@ -19,7 +19,7 @@ enum Mount {
     ZfsPool(String),
 }
 
-impl Store {
+impl Volume {
     pub fn as_bytes(&self) -> &[u8] {
         self.0.as_bytes()
     }
@@ -43,19 +43,19 @@ impl Mounts {
         Mounts(table.lines().filter_map(parse_line).collect())
     }
 
-    pub fn store_of(&self, directory: &Path) -> io::Result<Store> {
+    pub fn volume_of(&self, directory: &Path) -> io::Result<Volume> {
         let found = statx(CWD, directory, AtFlags::empty(), StatxFlags::MNT_ID)?;
         // Before Linux 5.8 a file does not name its mount.
         let own = Mount::Device(format!("{}:{}", found.stx_dev_major, found.stx_dev_minor));
         let is_named = found.stx_mask & StatxFlags::MNT_ID.bits() != 0;
         let mount = self.0.get(&found.stx_mnt_id).filter(|_| is_named).unwrap_or(&own);
-        Ok(mount.store(statvfs(directory)?.f_blocks))
+        Ok(mount.volume(statvfs(directory)?.f_blocks))
     }
 }
 
 impl Mount {
-    fn store(&self, blocks: u64) -> Store {
-        Store(match self {
+    fn volume(&self, blocks: u64) -> Volume {
+        Volume(match self {
             // A quota makes a part of a file system look like one of its own.
             Mount::Device(numbers) => format!("{numbers} {blocks}"),
             Mount::ZfsPool(name) => name.clone(),
@@ -82,11 +82,11 @@ mod tests {
              5 9 0:43 / /e rw - zfs barrel rw\n\
              6 9 8:16 / /f rw - xfs /dev/sdb rw\n",
         );
-        let store = |number, blocks| mounts.0[&number].store(blocks);
-        assert_eq!(store(1, 100), store(2, 100));
-        assert_eq!(store(3, 100), store(4, 120));
-        assert_ne!(store(3, 100), store(5, 100));
-        assert_ne!(store(1, 100), store(6, 100));
-        assert_ne!(store(6, 100), store(6, 50));
+        let volume = |number, blocks| mounts.0[&number].volume(blocks);
+        assert_eq!(volume(1, 100), volume(2, 100));
+        assert_eq!(volume(3, 100), volume(4, 120));
+        assert_ne!(volume(3, 100), volume(5, 100));
+        assert_ne!(volume(1, 100), volume(6, 100));
+        assert_ne!(volume(6, 100), volume(6, 50));
     }
 }

@@ -13,7 +13,7 @@ use super::timers::Timers;
 use super::watchers::Watchers;
 use super::workers::WorkerPool;
 use crate::config::{Config, NodeConfig, random_bytes};
-use crate::disk::{self, Directory, Disk, Space};
+use crate::disk::{self, Directory, Disk, Space, Store};
 use crate::encoding::keys::Hasher;
 use crate::error::{Result, panic_message};
 use crate::lines::{self, Lines};
@@ -104,7 +104,6 @@ impl Driver {
         let (for_net, for_disk) = (inbox.clone(), inbox.clone());
         let (node, me, format, disk, dialling) = match footing {
             Footing::Member(directory) => {
-                let borrowed = directory.borrowed_segments()?;
                 let (format, files) = directory.claim(config, id)?;
                 if files.is_empty() {
                     directory.begin_empty(|marks| harbor_core::has_marks(settings.disk_salt, id, marks))?;
@@ -112,23 +111,17 @@ impl Driver {
                 let space = Space { directory: directory.clone(), config: config.clone() };
                 space.check_upgrade(format, &files, settings.limits.segment_bytes)?;
                 let on_finished = move |batch| for_disk.post(Input::Disk(batch));
-                let disk = Disk::new(
-                    directory,
-                    config.shares_flushes(id)?.then_some(incarnation),
-                    epoll,
-                    on_finished,
-                );
-                let mut node = Node::new(clock.now(), settings, Boot { incarnation, seed, files, borrowed });
+                let me = config.node(id)?;
+                let store = me.store.as_ref().map(|path| Store::open(path, config, me)).transpose()?;
+                let boot = Boot { incarnation, seed, files, store: store.as_ref().map(|store| store.id) };
+                let disk = Disk::new(directory, store, epoll, on_finished);
+                let mut node = Node::new(clock.now(), settings, boot);
                 let file_system = space.file_system();
                 node.measure_free_space_with(space.into_gauge(), file_system);
                 if let Some(tls) = &config.tls {
                     node.sign_with(Box::new(crate::tls::Signatures::load(tls, config.cluster, id)?));
                 }
-                if disk.device_id().is_some() {
-                    node.shares_device(id, incarnation);
-                }
-
-                (Party::Member(node), config.node(id)?, format, Some(disk), None)
+                (Party::Member(node), me, format, Some(disk), None)
             }
             Footing::Guest(dialling, _) => {
                 let guest = Guest::new(clock.now(), settings, u128::from_le_bytes(random_bytes()), seed);
@@ -136,17 +129,9 @@ impl Driver {
             }
         };
         let resources = Resources {
-            net: Net::new(
-                config.clone(),
-                me,
-                incarnation,
-                disk.as_ref().and_then(Disk::device_id),
-                epoll.clone(),
-                clock,
-                move |answer| {
-                    for_net.post(Input::Resolved(answer));
-                },
-            )?,
+            net: Net::new(config.clone(), me, incarnation, epoll.clone(), clock, move |answer| {
+                for_net.post(Input::Resolved(answer));
+            })?,
             lines: Lines::new(epoll.clone()),
             disk,
             dialling,
@@ -225,7 +210,6 @@ impl Driver {
             let Ok(resources) = &mut self.resources else { return };
             match token {
                 disk::COMPLETIONS => resources.disk.iter_mut().for_each(Disk::reap),
-                disk::LOANS => resources.disk.iter_mut().for_each(Disk::review_loans),
                 lines::FIRST_TOKEN.. => resources.lines.ready(token, readiness),
                 net::LISTENER.. => resources.net.ready(now, token, readiness),
                 _ => {}
@@ -296,7 +280,6 @@ impl Driver {
                 net::Event::Unfinished(from) => node.receive_unfinished(now, from),
                 net::Event::Broken(peer, lane) => node.link_broken(now, peer, lane),
                 net::Event::Handshake(peer, lane, goes_on) => node.note_handshake(peer, lane, goes_on),
-                net::Event::SharesDevice(peer, incarnation) => node.shares_device(peer, incarnation),
             }
         }
         for (op, file, result) in disk.done.drain(..) {
@@ -396,7 +379,7 @@ impl Driver {
         if let Err(error) = disk.directory.must_be_in_place() {
             return self.stop(Err(error.to_string()));
         }
-        // Each sync checks it too. But a node may be idle, or have its hub write for it.
+        // Each sync checks it too. But a node may be idle, or have a keeper write for it.
         if now >= self.path_checked_at + Duration::from_secs(1) {
             self.path_checked_at = now;
             let directory = disk.directory.clone();

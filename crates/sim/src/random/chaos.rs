@@ -36,6 +36,7 @@ pub(super) struct Chaos {
     stranded: Stranded,
     twins: Twins,
     old_disks: BTreeMap<NodeId, Files>,
+    old_stores: BTreeMap<NodeId, Files>,
     /// Those whom the operator gives up after a blackout.
     written_off: Vec<NodeId>,
     pub struck: BTreeMap<Kind, u64>,
@@ -163,6 +164,7 @@ impl Chaos {
             touched: Nodes::new(),
             stranded: Stranded::new(setup.settings.timing.give_up_after),
             old_disks: BTreeMap::new(),
+            old_stores: BTreeMap::new(),
             written_off: Vec::new(),
             struck: BTreeMap::new(),
         }
@@ -209,6 +211,9 @@ impl Chaos {
             if !self.old_disks.contains_key(&id) || self.rng.one_in(3) {
                 self.old_disks.insert(id, world.save_disk(id));
             }
+        }
+        for id in self.living().into_iter().filter(|&id| world.sharers(id).first() == Some(&id)) {
+            self.old_stores.entry(id).or_insert_with(|| world.save_store(id));
         }
         let kind = self.rng.pick(&self.kinds);
         match kind {
@@ -286,6 +291,7 @@ impl Chaos {
             }
             _ => nodes.iter().map(|&id| self.inflict_on(world, kind, id, lasts)).last().flatten(),
         };
+        self.harm_stores(world, kind, &nodes);
         let Some(undo) = undo else { return };
         // A newcomer that never comes back would leave its joining unfinished.
         let may_last = matches!(undo, Undo::Start) && self.keeps_majority() && !self.membership.is_changing();
@@ -300,6 +306,21 @@ impl Chaos {
             }
         } else {
             self.active.push(Active { until, nodes, undo });
+        }
+    }
+
+    /// A store is a part of each of its members' disks. So where all of them are struck, it may be too.
+    fn harm_stores(&mut self, world: &mut World<impl Body>, kind: Kind, nodes: &[NodeId]) {
+        for &id in nodes {
+            let sharers = world.sharers(id);
+            if sharers.first() == Some(&id) && sharers.iter().all(|sharer| nodes.contains(sharer)) {
+                match kind {
+                    Kind::Wipe => world.wipe_store(id),
+                    Kind::Rewind => world.rewind_store(id, self.old_stores.remove(&id).unwrap_or_default()),
+                    Kind::Corrupt | Kind::Rot => world.rot_store(id),
+                    _ => {}
+                }
+            }
         }
     }
 
@@ -625,6 +646,7 @@ impl Chaos {
                 None => world.wipe(id),
             }
         }
+        self.harm_stores(world, Kind::Wipe, lost);
         if living.len() >= 4 && living.len().is_multiple_of(2) && self.rng.bool() {
             self.gone.insert(sound[0]);
         } else if self.rng.bool() {

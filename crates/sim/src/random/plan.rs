@@ -132,7 +132,7 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     }
     // Reservations leave little work for the priority token.
     settings.reservations = !seed.is_multiple_of(5);
-    setup.shared_devices = crate::object_id(seed.rotate_left(16)).0.is_multiple_of(4);
+    setup.stores = crate::object_id(seed.rotate_left(16)).0.is_multiple_of(4);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     let kept_threads = [setup.threads, setup.threads + 4, harbor::MAX_KEPT_THREADS];
     setup.kept_threads = kept_threads.get(crate::object_id(seed.rotate_left(24)).0 as usize % 6).copied();
@@ -216,7 +216,7 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     Timing {
         tick: if is_roomy { Duration::ZERO } else { link_interval },
         transfer_interval: link_interval.as_micros().is_multiple_of(2).then_some(link_interval),
-        lent_epoch_interval: None,
+        packed_epoch_interval: None,
         longest_epoch_interval: epoch_interval + link_interval * if is_roomy { 5 } else { 1 },
         reroute_after: rng.one_in(2).then(|| epoch_interval + rng.span(100 * MICRO..=ms(20))),
         link_interval,

@@ -4,14 +4,18 @@ use crate::{Body, World};
 use harbor_core::Epoch;
 use harbor_core::inspect::Holdings;
 
-/// Call it when every member that is up says that it is caught up. Each durable epoch that the log still
+pub(super) fn durable(world: &World<impl Body>) -> Epoch {
+    let members = world.view().into_iter().flat_map(|view| &view.members);
+    members.filter_map(|member| Some(world.node(member.id)?.status().log.watermark)).max().unwrap_or_default()
+}
+
+/// Call it when every member that is up says that it is caught up. Each `durable` epoch that the log still
 /// needs must then be on so many of them that k remain, whichever minority is lost, and in an even cluster
 /// whichever other member is missing.
-pub(super) fn check(world: &World<impl Body>) {
+pub(super) fn check(world: &World<impl Body>, durable: Epoch) {
     let view = world.view().expect("a cluster that has settled has a view");
     let nodes = Vec::from_iter(view.members.iter().filter_map(|member| world.node(member.id)));
     let may_yet_fail = (view.members.len() / 2).saturating_sub(view.members.len() - nodes.len());
-    let durable = nodes.iter().map(|node| node.status().log.watermark).max().unwrap_or_default();
     let holdings: Vec<Holdings> =
         view.members.iter().filter_map(|member| world.holdings(member.id)).collect();
     let log_start = holdings.iter().map(|held| held.log_start).max().unwrap_or_default();

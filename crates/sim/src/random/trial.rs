@@ -296,7 +296,17 @@ impl Trial {
             }
             (open, actions) = (still_open, self.actions_left());
         }
-        redundancy::check(&self.world);
+        let durable = redundancy::durable(&self.world);
+        self.world.follow_stores();
+        let has_followed = |trial: &Trial| {
+            let mut nodes = trial.world.nodes().into_iter().filter_map(|id| trial.world.node(id));
+            nodes.all(|node| !node.is_following_store())
+        };
+        assert!(
+            has_followed(self) || self.run_until(self.deadline(), ms(1), has_followed),
+            "a store is never read"
+        );
+        redundancy::check(&self.world, durable);
         self.space.check_trimmed(&self.world);
         // Free segments are removed one at a time, with a pause.
         let pages = self.settings.limits.segment_bytes / harbor_core::disk::ALIGN as u64;

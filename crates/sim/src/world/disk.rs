@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use harbor_core::Time;
-use harbor_core::disk::{ALIGN, File, Gauge, LentWrite, LoanId, Op, OpId, OpResult};
+use harbor_core::disk::{ALIGN, File, Gauge, Op, OpId, OpResult};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -55,25 +55,25 @@ pub enum DiskTrouble {
     Full,
     /// Every operation takes this much longer.
     Slow(Duration),
-    /// Only a hub's flush for its lenders does.
-    SlowFlushes(Duration),
+    /// Only a keeper's writes do.
+    SlowPacks(Duration),
+    /// Only the writes of a node's own records do.
+    SlowSegments(Duration),
     /// No operation begins before this time.
     HungUntil(Time),
     /// Until this time, each read of the log takes so much longer.
     SlowReadsUntil(Time, Duration),
 }
 
-/// Everything on one disk. Copies are cheap: they share their bytes.
+/// Everything on one disk; and its node's store, if that was saved with it. Copies are cheap: they share their bytes.
 #[derive(Clone, Default)]
-pub struct Files(BTreeMap<File, Contents>);
+pub struct Files(BTreeMap<File, Contents>, pub(super) Option<Arc<Files>>);
 
 #[derive(Clone, Default)]
 struct Contents {
     /// `None` until the file's existence is durable.
     synced: Option<Extents>,
     unsynced: Vec<(u64, Bytes)>,
-    /// The loans through which a hub may reach this very file. A copy has none.
-    loans: Vec<LoanId>,
 }
 
 /// Runs of bytes by offset. They never overlap, and the gaps are zeros.
@@ -84,22 +84,39 @@ struct Extents {
 }
 
 impl DiskModel {
-    pub(crate) fn time_for(&self, op: &Op, trouble: Option<DiskTrouble>, rng: &mut Rng) -> Duration {
+    pub(crate) fn time_for(
+        &self,
+        file: File,
+        op: &Op,
+        trouble: Option<DiskTrouble>,
+        rng: &mut Rng,
+    ) -> Duration {
         let usual = match op {
-            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove | Op::WriteLent(_) => self.sync,
-            Op::Write { .. } | Op::Lend { .. } | Op::Collect { .. } | Op::IsBorrowed => self.access,
+            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove => self.sync,
+            Op::Keep { .. } => self.sync * 2,
+            Op::Write { .. } | Op::Survey { .. } => self.access,
+            Op::ReadStore { ranges, .. } => {
+                self.access
+                    + self.read_megabyte.mul_f64(ranges.iter().map(|it| f64::from(it.1)).sum::<f64>() / 1e6)
+            }
             Op::Read { len, .. } => self.access + self.read_megabyte.mul_f64(*len as f64 / 1e6),
         };
         let extra = match (trouble, op) {
-            (Some(DiskTrouble::Slow(extra)), _)
-            | (Some(DiskTrouble::SlowFlushes(extra)), Op::WriteLent(_)) => extra,
+            (Some(DiskTrouble::Slow(extra)), _) | (Some(DiskTrouble::SlowPacks(extra)), Op::Keep { .. }) => {
+                extra
+            }
+            (Some(DiskTrouble::SlowSegments(extra)), Op::Write { .. })
+                if matches!(file, File::Segment(_)) =>
+            {
+                extra
+            }
             _ => Duration::ZERO,
         };
         usual.mul_f64(1.0 + self.jitter * rng.f64()) + extra
     }
 
     pub(crate) fn stall_for(&self, file: File, op: &Op, rng: &mut Rng) -> Duration {
-        let stalls = matches!((file, op), (File::Segment(_), Op::Read { .. })) && rng.u8(..4) == 0;
+        let stalls = reads_log(file, op) && rng.u8(..4) == 0;
         if stalls { self.read_stall.mul_f64(rng.f64()) } else { Duration::ZERO }
     }
 }
@@ -111,10 +128,10 @@ impl Disk {
             Op::Write { offset, data, .. } => (*offset, data.len() as u64),
             Op::Read { offset, len } => (*offset, *len as u64),
             Op::Allocate { len } => (0, *len),
-            Op::WriteLent(writes) => writes
-                .iter()
-                .fold((0, 0), |all, write| (all.0 | write.offset, all.1 | write.data.len() as u64)),
-            Op::Remove | Op::Lend { .. } | Op::Collect { .. } | Op::IsBorrowed => (0, 0),
+            Op::Keep { offset, parts, mark } => {
+                (*offset, parts.iter().map(|part| part.len() as u64).sum::<u64>() | mark.len() as u64)
+            }
+            Op::Remove | Op::Survey { .. } | Op::ReadStore { .. } => (0, 0),
         };
         let aligned = (offset | len).is_multiple_of(ALIGN as u64);
         assert!(
@@ -131,20 +148,15 @@ impl Disk {
     }
 
     pub fn slowness_of_read(&self, now: Time, file: File, op: &Op) -> Duration {
-        match (self.trouble, file, op) {
-            (Some(DiskTrouble::SlowReadsUntil(end, extra)), File::Segment(_), Op::Read { .. }) => {
-                extra.min(end - now)
-            }
+        match self.trouble {
+            Some(DiskTrouble::SlowReadsUntil(end, extra)) if reads_log(file, op) => extra.min(end - now),
             _ => Duration::ZERO,
         }
     }
 
     pub fn oldest_write(&self) -> Option<OpId> {
-        let writes = self
-            .queues
-            .values()
-            .flatten()
-            .filter(|(_, op)| matches!(op, Op::Write { .. } | Op::WriteLent(_)));
+        let writes =
+            self.queues.values().flatten().filter(|(_, op)| matches!(op, Op::Write { .. } | Op::Keep { .. }));
         writes.map(|&(id, _)| id).min()
     }
 
@@ -157,36 +169,22 @@ impl Disk {
         (id, op)
     }
 
-    /// Returns whether so much of the file is there for good.
-    pub fn lend(&mut self, file: File, loan: LoanId, len: u64) -> bool {
-        let is_there =
-            |contents: &&mut Contents| contents.synced.as_ref().is_some_and(|synced| synced.len >= len);
-        self.files.0.get_mut(&file).filter(is_there).map(|contents| contents.loans.push(loan)).is_some()
+    pub fn is_keeping(&self) -> bool {
+        self.queues.values().any(|queue| matches!(queue.front(), Some((_, Op::Keep { .. }))))
     }
 
-    pub fn take_loans(&mut self, file: File) -> Vec<LoanId> {
-        self.files.0.get_mut(&file).map(|contents| std::mem::take(&mut contents.loans)).unwrap_or_default()
+    pub fn create(&mut self, file: File) {
+        self.files.0.entry(file).or_default();
     }
 
     /// As far as the device's cache. Returns whether the file is here.
-    pub fn write_lent(&mut self, write: &LentWrite) -> bool {
-        self.lent(write.loan)
-            .map(|contents| contents.unsynced.push((write.offset, write.data.clone().into())))
-            .is_some()
+    pub fn write_if_there(&mut self, file: File, offset: u64, data: Vec<u8>) -> bool {
+        self.files.0.get_mut(&file).map(|contents| contents.unsynced.push((offset, data.into()))).is_some()
     }
 
-    /// Returns whether the write has succeeded.
-    pub fn finish_lent(&mut self, write: &LentWrite, flushes: bool) -> bool {
-        let fails = self.trouble == Some(DiskTrouble::FailedSyncs);
-        let Some(contents) = self.lent(write.loan).filter(|_| !fails) else { return false };
-        if flushes {
-            contents.sync();
-        }
-        true
-    }
-
-    fn lent(&mut self, loan: LoanId) -> Option<&mut Contents> {
-        self.files.0.values_mut().find(|contents| contents.loans.contains(&loan))
+    /// Returns whether the file is here.
+    pub fn sync(&mut self, file: File) -> bool {
+        self.files.0.get_mut(&file).map(Contents::sync).is_some()
     }
 
     pub fn set_capacity(&mut self, capacity: Option<u64>) {
@@ -219,8 +217,8 @@ impl Disk {
                 return Ok(Vec::new());
             }
             Op::Write { offset, ref data, sync } => (offset + data.len() as u64, sync),
-            Op::Lend { .. } | Op::Collect { .. } | Op::IsBorrowed | Op::WriteLent(_) => {
-                unreachable!("the world keeps the loans")
+            Op::Keep { .. } | Op::Survey { .. } | Op::ReadStore { .. } => {
+                unreachable!("the world has the stores")
             }
             Op::Allocate { len } => (len, true),
         };
@@ -248,13 +246,13 @@ impl Disk {
     pub fn interrupt(&mut self, rng: &mut Rng) {
         for (file, mut queue) in std::mem::take(&mut self.queues) {
             let op = match queue.pop_front().expect("queues are never empty").1 {
+                _ if matches!(file, File::Kept(_) | File::Store | File::StoreReads) => continue,
                 _ if rng.u8(..4) == 0 => continue,
                 Op::Write { offset, mut data, .. } => {
                     let written = rng.u64(..=2 * data.len() as u64).next_multiple_of(SECTOR);
                     data.truncate(written as usize);
                     Op::Write { offset, data, sync: false }
                 }
-                Op::Lend { .. } | Op::Collect { .. } | Op::IsBorrowed | Op::WriteLent(_) => continue,
                 op => op,
             };
             // Nobody is left to hear of an error.
@@ -329,9 +327,12 @@ impl Disk {
     }
 
     pub fn replace(&mut self, files: Files) {
-        self.files = files;
-        self.files.0.values_mut().for_each(|contents| contents.loans.clear());
+        self.files = Files(files.0, None);
     }
+}
+
+fn reads_log(file: File, op: &Op) -> bool {
+    matches!((file, op), (File::Segment(_), Op::Read { .. }) | (File::StoreReads, _))
 }
 
 impl Files {
@@ -340,7 +341,7 @@ impl Files {
         self
     }
 
-    pub(super) fn list(&self) -> Vec<File> {
+    pub fn list(&self) -> Vec<File> {
         self.0.keys().copied().collect()
     }
 

@@ -14,6 +14,7 @@ use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Guest, Incarnation, Lane, Node, NodeId, Packet, Party, Time};
 use rustc_hash::FxHashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Processes and machines.
@@ -63,7 +64,7 @@ impl<B: Body> World<B> {
         let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_intervals));
         settings.prefers_roles = self.setup.prefer_roles.contains(&id);
         let key = self.setup.key_of.map(|key_of| NodeKey(key_of(id)));
-        let borrowed = self.borrowed_segments(id);
+        let store = self.store_of(id);
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {
@@ -75,7 +76,7 @@ impl<B: Body> World<B> {
             Party::Guest(Guest::new(clock, settings, incarnation.0.into(), seed))
         } else {
             let mut node =
-                Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount(), borrowed });
+                Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount(), store });
             node.measure_free_space_with(machine.disk.gauge(), None);
             if let Some(key) = key {
                 node.sign_with(Box::new(key));
@@ -85,7 +86,6 @@ impl<B: Body> World<B> {
         machine.process = Some(Process {
             node,
             lines: Default::default(),
-            incarnation,
             started_at: now,
             hosted: Default::default(),
             threads,
@@ -102,7 +102,6 @@ impl<B: Body> World<B> {
         });
         let life = machine.life;
         self.network.process_started(self.now, id, life);
-        self.introduce_sharers(id);
         self.poll_soon(id);
     }
 
@@ -133,6 +132,7 @@ impl<B: Body> World<B> {
     pub fn cut_power(&mut self, id: NodeId) {
         self.end_process(id, false);
         self.machines[usize::from(id.0)].disk.lose_power(&mut self.rng);
+        self.cut_power_of_store(id);
     }
 
     pub fn restart(&mut self, id: NodeId) {
@@ -147,11 +147,7 @@ impl<B: Body> World<B> {
         self.network.process_died(self.now, id, has_power);
         self.writable.forget(id);
         self.bytes.forget(id);
-        let legacy = process
-            .node
-            .as_member()
-            .filter(|_| self.setup.thorough)
-            .and_then(|node| Legacy::of(node, &self.loans.receipts_of(process.incarnation)));
+        let legacy = process.node.as_member().filter(|_| self.setup.thorough).and_then(Legacy::of);
         let machine = self.machine_mut(id);
         (machine.last_started_at, machine.legacy) = (process.started_at, legacy.or(machine.legacy.take()));
         self.bury(id, process);
@@ -212,14 +208,24 @@ impl<B: Body> World<B> {
         let members = Vec::from_iter(self.nodes().into_iter().filter(|&id| !self.is_guest(id)));
         for &id in &members {
             self.wipe(id);
+            self.wipe_store(id);
             self.machine_mut(id).legacy = None;
         }
         members.into_iter().for_each(|id| self.start(id));
     }
 
-    /// Puts back these disks, which are all that the cluster has, and starts their nodes. Guests live on.
+    /// Puts back these disks, which are all that the cluster has, and starts their nodes. Guests live on. Each store is
+    /// as most of its members' disks were saved with it.
     pub fn roll_back(&mut self, disks: &[(NodeId, Files)]) {
         for (id, files) in disks {
+            let sharers = disks.iter().filter(|(other, _)| self.store_of(*other) == self.store_of(*id));
+            let stores = Vec::from_iter(sharers.filter_map(|(_, files)| files.1.as_ref()));
+            let votes = |one: &&&Arc<Files>| stores.iter().filter(|other| Arc::ptr_eq(one, other)).count();
+            stores
+                .iter()
+                .max_by_key(votes)
+                .into_iter()
+                .for_each(|&store| self.rewind_store(*id, Files::clone(store)));
             self.rewind(*id, files.clone());
             self.machine_mut(*id).legacy = None;
         }

@@ -11,9 +11,9 @@ pub(super) struct Legacy {
 }
 
 impl Legacy {
-    pub fn of(node: &Node, receipts: &[u8]) -> Option<Legacy> {
+    pub fn of(node: &Node) -> Option<Legacy> {
         let views = node.status().views;
-        views.live.then(|| Legacy { view: views.view, held: node.holdings(receipts) })
+        views.live.then(|| Legacy { view: views.view, held: node.holdings() })
     }
 }
 
@@ -25,7 +25,7 @@ impl<B: Body> World<B> {
         };
         let Some(legacy) = machine.legacy.take_if(|_| node.status().log.caught_up) else { return };
         if node.view().is_some_and(|view| view.id == legacy.view) {
-            let holds = node.holdings(&[]);
+            let holds = node.holdings();
             let mut needed = legacy.held.epochs.range(holds.log_start..).map(|(epoch, _)| epoch);
             let lost = needed.find(|epoch| !holds.epochs.contains_key(epoch));
             assert!(lost.is_none(), "node {id} calls itself caught up, and has lost {lost:?}");

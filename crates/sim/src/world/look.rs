@@ -177,6 +177,11 @@ impl<B: Body> World<B> {
         self.longest_poll
     }
 
+    /// What a running node lists of its log.
+    pub fn holdings(&self, id: NodeId) -> Option<harbor_core::inspect::Holdings> {
+        Some(self.machine(id).process.as_ref()?.node.as_member()?.holdings())
+    }
+
     pub fn disk_bytes(&self, id: NodeId) -> u64 {
         self.machine(id).disk.files().bytes()
     }

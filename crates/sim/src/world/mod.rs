@@ -6,7 +6,6 @@
 mod agenda;
 mod bodies;
 mod bytes;
-mod devices;
 mod disk;
 mod faults;
 mod hosting;
@@ -21,6 +20,7 @@ mod real;
 mod real_body;
 mod salvage;
 mod setup;
+mod stores;
 mod threads;
 mod twins;
 mod writable;
@@ -41,13 +41,13 @@ use bytes::Bytes;
 use disk::Disk;
 use fastrand::Rng;
 use harbor_core::client::{Call, RunId, Step, Trace, TxnId};
-use harbor_core::disk::{File, OpId, OpResult};
+use harbor_core::disk::{File, Op, OpId, OpResult};
 use harbor_core::inspect::Counters;
 use harbor_core::line::{LineId, Rights};
 use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::trouble::Halt;
 use harbor_core::views::{Command, Member};
-use harbor_core::{Effect, Incarnation, Lane, NodeId, Packet, Party, Time, ViewId, wire};
+use harbor_core::{Effect, Lane, NodeId, Packet, Party, Time, ViewId, wire};
 use lines::{Cargo, LineWord, Lines};
 use machines::{EventLoop, Hosts};
 use network::{Arrival, Ends, Life, Network};
@@ -74,7 +74,7 @@ pub struct World<B> {
     network: Network<Cargo>,
     lines_dialled: u64,
     hosts: Hosts,
-    loans: devices::Loans,
+    stores: stores::Stores,
     agenda: Agenda<(NodeId, Life, Event)>,
     /// Kept between polls only to reuse its memory.
     effects: Vec<Effect>,
@@ -102,6 +102,8 @@ struct Machine<B> {
     disk: Disk,
     /// Whether any disk of this node's was ever damaged.
     was_spoiled: bool,
+    /// It names no store, though the others do.
+    shuns_store: bool,
     /// Its clock is this far ahead of the world's. It stays positive, whatever jumps it takes.
     clock_offset: u64,
     life: Life,
@@ -118,7 +120,6 @@ struct Machine<B> {
 struct Process<B> {
     node: Party,
     lines: Lines,
-    incarnation: Incarnation,
     started_at: Time,
     txns: FxHashMap<TxnId, Open<B>>,
     /// Other nodes' calls.
@@ -142,8 +143,7 @@ struct Process<B> {
 enum Event {
     Wake,
     DiskDone(File),
-    /// With how long the flush takes that follows.
-    LentWritesLand(Duration),
+    Keep(stores::KeepStep),
     BodyDone(Box<Played>),
     Handshake(NodeId, Lane, bool),
     DialOverdue(LineId),
@@ -176,7 +176,7 @@ impl<B: Body> World<B> {
             network: Network::new(setup.network.clone(), rng.fork()),
             lines_dialled: 0,
             hosts: Hosts::new(setup.machines, setup.seed),
-            loans: devices::Loans::default(),
+            stores: stores::Stores::default(),
             agenda: Agenda::default(),
             effects: Vec::new(),
             submitted: 0,
@@ -214,6 +214,7 @@ impl<B: Body> World<B> {
             guest: None,
             disk,
             was_spoiled: false,
+            shuns_store: false,
             clock_offset,
             life: 0,
             process: None,
@@ -348,8 +349,10 @@ impl<B: Body> World<B> {
                 Event::LineExpires(peer, line) => {
                     self.give(node, Input::Line(peer, line, Box::new(LineWord::Close)))
                 }
-                Event::DiskDone(file) => self.finish_disk_op(node, file),
-                Event::LentWritesLand(flush) => self.land_lent_writes(node, flush),
+                Event::DiskDone(file) => {
+                    self.end_disk_op(node, file, |world, op| world.apply_disk_op(node, file, op))
+                }
+                Event::Keep(step) => self.go_on_keeping(node, step),
                 Event::BodyDone(played) => self.give(node, Input::Played(*played)),
             }
         }
@@ -658,27 +661,22 @@ impl<B: Body> World<B> {
     fn start_disk_op(&mut self, id: NodeId, file: File) {
         let disk = &self.machines[usize::from(id.0)].disk;
         if let Some(op) = disk.under_way(file) {
-            if file == File::Lent {
-                return self.schedule(id, self.now + self.setup.disk.access, Event::DiskDone(file));
-            }
-            let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng)
+            let is_pack = matches!(op, Op::Keep { .. });
+            let time = self.setup.disk.time_for(file, op, disk.trouble, &mut self.rng)
                 + self.setup.disk.stall_for(file, op, &mut self.stall_rng)
                 + disk.slowness_of_read(self.now, file, op);
             let begins = self.disk_turn(id);
-            if file == File::Borrowed {
+            if is_pack {
                 let writing = self.setup.disk.access.min(time);
-                return self.schedule(id, begins + writing, Event::LentWritesLand(time - writing));
+                return self.begin_keeping(id, file, begins + writing, time - writing);
             }
             self.schedule(id, begins + time, Event::DiskDone(file));
         }
     }
 
-    fn finish_disk_op(&mut self, id: NodeId, file: File) {
-        if self.holds_up_round(id, file) {
-            return;
-        }
+    fn end_disk_op(&mut self, id: NodeId, file: File, apply: impl FnOnce(&mut Self, Op) -> OpResult) {
         let (op, asked) = self.machine_mut(id).disk.take_under_way(file);
-        let result = self.apply_disk_op(id, file, asked);
+        let result = apply(self, asked);
         self.start_disk_op(id, file);
         self.give(id, Input::Disk(op, file, result));
     }

@@ -20,8 +20,8 @@ pub struct Setup {
     pub prefer_roles: BTreeSet<NodeId>,
     pub network: NetworkModel,
     pub disk: DiskModel,
-    /// The nodes of a rack keep their files on one device, so a hub flushes for its members.
-    pub shared_devices: bool,
+    /// The nodes of a rack share a store.
+    pub stores: bool,
     /// Whose key each node holds, if they sign what third nodes pass on, as with TLS.
     pub key_of: Option<fn(NodeId) -> NodeId>,
     /// What each rack runs on. With `None`, every node has an ideal machine, which charges nothing.
@@ -59,7 +59,7 @@ impl Setup {
             prefer_roles: BTreeSet::new(),
             network: NetworkModel::default(),
             disk: DiskModel::default(),
-            shared_devices: false,
+            stores: false,
             notes_bytes: |_| 0,
             key_of: None,
             machines: None,

@@ -61,7 +61,7 @@ fn one_disk_of_a_copy_that_was_started_overrules_nobody_and_spoils_nothing() {
 #[test]
 fn a_copy_of_any_disk_overrules_no_cluster_whose_hub_writes_for_its_members() {
     for (nodes, stray) in [3, 5].into_iter().flat_map(|nodes| (0..nodes).map(move |stray| (nodes, stray))) {
-        let setup = Setup { shared_devices: true, ..Setup::new(nodes) };
+        let setup = Setup { stores: true, ..Setup::new(nodes) };
         let [mut copy, mut disks] = branches(setup.clone(), [2, 0]);
         disks[stray] = copy.swap_remove(stray);
         let mut story = Story::with(setup);
@@ -156,7 +156,7 @@ fn one_disk_of_a_long_history_that_was_given_up_overrules_no_majority() {
 
 #[test]
 fn a_cluster_starts_after_any_number_of_views_though_a_minority_is_put_back_to_the_first() {
-    let setups = [Setup::new(3), Setup { shared_devices: true, ..Setup::new(5) }, three_cells()];
+    let setups = [Setup::new(3), Setup { stores: true, ..Setup::new(5) }, three_cells()];
     for (setup, writes) in setups.into_iter().flat_map(|setup| [(setup.clone(), 0), (setup, 1)]) {
         let mut story = Story::with(setup);
         story.commit(NodeId(0), txn().set("berth", 7));

@@ -147,8 +147,8 @@ fn a_wrong_fragment_in_an_intact_record_is_passed_over_and_its_node_named() {
 fn expect_gap(story: &mut Story) {
     start_all(story);
     assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))), "it serves an old value");
-    let mut troubles = story.nodes().into_iter().map(|id| status(story, id).trouble);
-    assert!(troubles.any(|trouble| matches!(trouble, Some(Trouble::Gap { .. }))));
+    let troubles = Vec::from_iter(story.nodes().into_iter().filter_map(|id| status(story, id).trouble));
+    assert!(troubles.iter().any(|trouble| matches!(trouble, Trouble::Gap { .. })), "{troubles:?}");
 }
 
 #[test]
@@ -251,35 +251,35 @@ fn ruin_marks(story: &mut Story, node: NodeId) {
 #[test]
 fn a_damaged_last_write_is_missed_though_it_was_coded_or_a_hub_wrote_it() {
     expect_gap(&mut without_the_last_write_of(three_cells()));
-    expect_gap(&mut without_a_lent_write().0);
+    expect_gap(&mut without_a_packed_write().0);
 }
 
 #[test]
 fn a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks() {
-    let (mut story, hub) = without_a_lent_write();
+    let (mut story, hub) = without_a_packed_write();
     ruin_marks(&mut story, hub);
     expect_gap(&mut story);
 }
 
 #[test]
 fn a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_disk() {
-    let (mut story, hub) = without_a_lent_write();
+    let (mut story, hub) = without_a_packed_write();
     story.wipe(hub);
     expect_gap(&mut story);
 }
 
 /// With its hub.
-fn without_a_lent_write() -> (Story, NodeId) {
+fn without_a_packed_write() -> (Story, NodeId) {
     const LAST: i64 = 0x1122_3344_5566_7788;
-    let mut story = Story::with(Setup { shared_devices: true, thorough: false, ..Setup::new(3) });
+    let mut story = Story::with(Setup { stores: true, thorough: false, ..Setup::new(3) });
     story.commit(NodeId(0), txn().set("berth", 1));
     story.run_for(ms(500));
-    let rounds = story.reached(Rare::HubWritesForMembers);
+    let packs = story.reached(Rare::PackKept);
     story.commit(NodeId(0), txn().set("berth", LAST));
-    assert!(story.reached(Rare::HubWritesForMembers) > rounds);
+    assert!(story.reached(Rare::PackKept) > packs);
     let (hub, _) = hub_and_others(&story);
     cut_all_power(&mut story);
-    story.nodes().into_iter().for_each(|id| story.rot_copies_of(id, &LAST.to_le_bytes()));
+    story.rot_copies_in_store(hub, &LAST.to_le_bytes());
     (story, hub)
 }
 

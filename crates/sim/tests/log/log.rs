@@ -63,7 +63,7 @@ fn disks_stay_flat_however_long_it_runs() {
 #[test]
 fn a_log_with_little_slack_outlasts_a_power_cut_and_the_loss_of_a_minority() {
     for seed in 0..5 {
-        let setup = small_log(Setup { shared_devices: true, ..Setup::new(15).seed(seed) });
+        let setup = small_log(Setup { stores: true, ..Setup::new(15).seed(seed) });
         let mut story = Story::with(setup.with(|settings| settings.ample_slack = Some(1)));
         assert_eq!(story.view().k, 7);
         let (hub, laggard) = story.hub_and_member();

@@ -4,7 +4,6 @@ mod branches;
 mod by_origin;
 mod bygone_views;
 mod damage;
-mod lending;
 #[allow(clippy::module_inception, reason = "the log itself, as apart from its recovery")]
 mod log;
 mod rebuilding;
@@ -15,6 +14,7 @@ mod salvage;
 mod scans;
 mod scrub;
 mod standbys;
+mod stores;
 mod traps;
 
 use harbor_core::disk::ALIGN;

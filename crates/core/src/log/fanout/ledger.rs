@@ -18,8 +18,9 @@ pub(in crate::log) struct Ledger {
 }
 
 impl Ledger {
-    pub(super) fn add(&mut self, epoch: Epoch, block_bytes: u64, fragment_bytes: u64) {
-        let on_disk = fragment_bytes.max(1).next_multiple_of(ALIGN as u64);
+    /// So many members share the pages of that epoch.
+    pub(super) fn add(&mut self, epoch: Epoch, block_bytes: u64, fragment_bytes: u64, sharers: u64) {
+        let on_disk = (fragment_bytes * sharers).max(1).next_multiple_of(ALIGN as u64) / sharers;
         self.epochs.push_back((epoch, on_disk));
         self.bytes += on_disk;
         self.held_bytes = self.bytes;

@@ -4,12 +4,10 @@
 //! behind misses the epochs that became durable without it, so it holds up nobody and fills no queue.
 
 use crate::context::Context;
-use crate::log::store::{Pen, QUEUE_BYTES};
+use crate::log::store::QUEUE_BYTES;
 use crate::types::Rare;
 use crate::types::messages::ToLogServer;
 use crate::types::{Epoch, NodeId, Time};
-use serde_bytes::ByteBuf;
-use std::sync::Arc;
 
 pub(super) struct MemberStream {
     pub member: NodeId,
@@ -28,20 +26,10 @@ pub(super) struct MemberStream {
     pub unacknowledged: Vec<Dealt>,
     /// Since when it has owed an answer: to a batch, or to the news that its stream is broken.
     owes_since: Time,
-    /// Whether the process that said hello shares the hub's device, and its stream is unbroken.
-    pub may_lend: bool,
-    /// While it lends.
-    pub pen: Option<Box<Pen>>,
-    /// The last epoch for which it has a receipt: now, at the last check, and when it was last told to read them.
-    pub written: Epoch,
-    pub written_at_check: Epoch,
-    pub told: Epoch,
-    /// The last epoch that the hub's marks say it has had.
-    pub marked: Epoch,
-    /// The same by the mark in its own segment.
-    pub self_marked: Epoch,
-    /// Its loan is to be returned, once that mark is written.
-    pub is_returning: bool,
+    /// Its store, by its place among the cell's. `None` until it has named one, and once its stream is broken.
+    pub share: Option<(usize, Share)>,
+    /// It was last told to follow that when this epoch was marked.
+    pub followed: Epoch,
     /// It was last pinged when this epoch was the next.
     pub pinged_before: Epoch,
     /// The member is caught up once the log is trimmed to this epoch.
@@ -52,13 +40,25 @@ pub(super) struct MemberStream {
     pub room_for_rewrite: u64,
 }
 
-/// A batch that was sent to the member, or that the hub is to write for it.
+/// A batch that was sent to the member, or to its store's keeper.
 pub(super) struct Dealt {
     pub epoch: Epoch,
     pub at: Time,
     pub bytes: usize,
-    /// Kept if the member may lend, since either of the two may then have to write it.
-    pub batch: Option<Arc<ByteBuf>>,
+    pub is_packed: bool,
+}
+
+/// A member's part in the present tenure of its store. It writes for itself until it has joined.
+#[derive(Clone, Copy)]
+pub(super) enum Share {
+    Waiting,
+    /// The packs from that epoch on have a slice for it.
+    Seated {
+        seat: u16,
+        from: Epoch,
+    },
+    Offered(Epoch),
+    Joined(Epoch),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -83,14 +83,8 @@ impl MemberStream {
             log_start: Epoch(0),
             unacknowledged: Vec::new(),
             owes_since: Time(0),
-            may_lend: false,
-            pen: None,
-            written: Epoch(0),
-            written_at_check: Epoch(0),
-            told: Epoch(0),
-            marked: Epoch(0),
-            self_marked: Epoch(0),
-            is_returning: false,
+            share: None,
+            followed: Epoch(0),
             pinged_before: Epoch(0),
             needs: None,
             room: None,
@@ -111,20 +105,40 @@ impl MemberStream {
         !self.unacknowledged.is_empty()
     }
 
-    pub fn attach(&mut self, may_lend: bool) {
+    pub fn is_attached(&self) -> bool {
+        matches!(self.state, StreamState::Answering | StreamState::Silent)
+    }
+
+    pub fn store(&self) -> Option<usize> {
+        self.share.map(|(store, _)| store)
+    }
+
+    /// Its store, if its batch of that epoch goes there.
+    pub fn store_for(&self, epoch: Epoch) -> Option<usize> {
+        self.share.filter(|(_, share)| matches!(*share, Share::Joined(from) if from <= epoch)).map(|it| it.0)
+    }
+
+    /// What it has not been counted for is to be sent again.
+    pub fn leave_tenure(&mut self) {
+        self.share.iter_mut().for_each(|(_, share)| *share = Share::Waiting);
+        let packed = self.unacknowledged.extract_if(.., |sent| sent.is_packed);
+        self.next = packed.map(|sent| sent.epoch).fold(self.next, Epoch::min);
+    }
+
+    pub fn attach(&mut self) {
         let (state, &mut MemberStream { sent, room, room_for_rewrite, .. }) =
             (StreamState::Answering, &mut *self);
-        *self =
-            MemberStream { state, sent, may_lend, room, room_for_rewrite, ..MemberStream::new(self.member) };
+        *self = MemberStream { state, sent, room, room_for_rewrite, ..MemberStream::new(self.member) };
     }
 
     /// Marks the stream as broken. Returns false if it already was.
     pub fn break_off(&mut self) -> bool {
-        let attached = matches!(self.state, StreamState::Answering | StreamState::Silent);
+        let attached = self.is_attached();
         if attached {
             // It is told at the next check.
             (self.state, self.owes_since) = (StreamState::Broken, Time(0));
-            (self.may_lend, self.pen, self.written) = (false, None, Epoch(0));
+            self.leave_tenure();
+            self.share = None;
         }
         attached
     }
@@ -146,16 +160,16 @@ impl MemberStream {
         self.is_answering() && !self.has_unacknowledged() && self.log_start < log_start
     }
 
-    pub fn note_sent(&mut self, now: Time, epoch: Epoch, batch: &Arc<ByteBuf>, log_start: Epoch) {
+    pub fn note_sent(&mut self, dealt: Dealt, log_start: Epoch) {
+        let Dealt { epoch, at: now, .. } = dealt;
         // It may hold an older batch already, and would then write nothing.
-        if epoch > self.sent {
+        if epoch > self.sent || dealt.is_packed {
             self.log_start = log_start;
         }
         if self.unacknowledged.is_empty() {
             self.owes_since = now;
         }
-        let (bytes, batch) = (batch.len(), self.may_lend.then(|| batch.clone()));
-        self.unacknowledged.push(Dealt { epoch, at: now, bytes, batch });
+        self.unacknowledged.push(dealt);
         (self.next, self.sent) = (epoch.next(), self.sent.max(epoch));
     }
 

@@ -2,39 +2,40 @@
 //! count their acknowledgements, and work out the watermark.
 
 mod aggregators;
-mod borrowing;
 mod fetches;
+mod keeping;
 mod ledger;
 mod member_stream;
 mod quorum;
 mod room;
+mod slot;
+mod stores;
 
-use super::store::Pen;
-use super::{block, code};
+use super::code;
 use crate::context::Context;
 use crate::types::Rare;
-use crate::types::disk::OpId;
 use crate::types::memory::Memory;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
-use crate::types::recovery_point::{Progress, before};
+use crate::types::recovery_point::{ENDLESS, Progress, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
-use borrowing::Rounds;
 use fetches::FetchRelay;
+use keeping::StoreStream;
 use ledger::Ledger;
-use member_stream::MemberStream;
+use member_stream::{Dealt, MemberStream};
 use quorum::Quorum;
 use room::Rooms;
-use serde_bytes::ByteBuf;
+use slot::EpochSlot;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) struct Fanout {
     /// In the order of the cell's members.
     streams: Vec<MemberStream>,
-    rounds: Rounds,
+    stores: Vec<StoreStream>,
+    /// Whether any member may have a pack that is marked, and that it is not counted for.
+    has_uncounted: bool,
     rooms: Rooms,
     fetches: FetchRelay,
     pub ledger: Ledger,
@@ -58,24 +59,13 @@ pub(super) struct Fanout {
     stuck_since: Option<Time>,
 }
 
-struct EpochSlot {
-    /// By the cell of the hub that sent them.
-    cell_fragments: Vec<Option<CellFragments>>,
-    missing: usize,
-    /// With k = 1, every member's fragment batch.
-    common: Option<Arc<ByteBuf>>,
-    /// By member.
-    stored: Vec<bool>,
-    count: u16,
-    told: u16,
-}
-
 impl Fanout {
     pub fn new(cx: &Context, view: &View, cell: usize) -> Fanout {
         let need = view.write_quorum() - usize::from(cx.planted(Bug::AcknowledgeOneShort));
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
-            rounds: Rounds::default(),
+            stores: Vec::new(),
+            has_uncounted: false,
             rooms: Rooms::new(view),
             fetches: FetchRelay::default(),
             ledger: Ledger::default(),
@@ -118,18 +108,13 @@ impl Fanout {
     }
 
     /// The last epoch of which every hub's fragments have come, and so gone on to the cell. Zero while
-    /// all of it lends.
+    /// all of it is in stores.
     pub fn dealt(&self) -> Epoch {
-        if self.state.lending >= self.state.answering.max(1) {
+        if self.state.in_stores >= self.state.answering.max(1) {
             return Epoch(0);
         }
         let whole = self.slots.iter().take_while(|slot| slot.missing == 0).count();
         before(Epoch(self.first.unwrap_or_default().0 + whole as u64))
-    }
-
-    /// With when it began.
-    pub fn round_under_way(&self) -> Option<(OpId, Time)> {
-        self.rounds.under_way()
     }
 
     pub fn table_bytes(&self) -> Option<u64> {
@@ -187,25 +172,27 @@ impl Fanout {
                 self.fetches.give_up(cx, view, from, None);
                 // A member that this view removes has no stream, but reports and supplies fragments.
                 let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);
-                let may_lend = stream.is_some() && cx.on_same_device.get(&from) == Some(&to);
-                let borrower = may_lend.then_some(cx.incarnation);
-                cx.send_now(from, ToLogServer::HelloReply { to, sent, borrower });
+                cx.send_now(from, ToLogServer::HelloReply { to, sent });
                 if let Some(stream) = stream {
-                    self.streams[stream].attach(may_lend);
+                    self.streams[stream].attach();
+                    self.store_kept_by(stream).into_iter().for_each(|it| self.dismiss_keeper(cx, view, it));
                     self.send_batches(cx, view, stream);
                     self.review_cell(cx);
                 }
             }
             (ToFanout::Stored(epochs), Some(stream)) => self.count(cx, view, stream, &epochs),
-            (ToFanout::Lend(pen), Some(stream)) => match Pen::decode(&pen) {
-                Some(pen) => self.borrow(cx, stream, pen),
-                None => self.link_broken(cx, from),
-            },
-            (ToFanout::LendNext { after, loan, segment }, Some(stream)) => {
-                if let Some(pen) = self.streams[stream].pen.as_mut().filter(|pen| pen.loan == after) {
-                    pen.next = Some((loan, segment));
-                }
+            (ToFanout::InStore(id), Some(stream)) => self.note_store(cx, view, stream, id),
+            (ToFanout::Bookmarked(tenure, epoch), Some(stream)) => {
+                self.note_bookmark(cx, stream, tenure, epoch)
             }
+            (ToFanout::Kept(tenure, epoch), Some(stream)) => self
+                .store_in(stream, tenure)
+                .into_iter()
+                .for_each(|store| self.note_kept(cx, view, store, epoch)),
+            (ToFanout::Resigned(tenure), Some(stream)) => self
+                .store_in(stream, tenure)
+                .into_iter()
+                .for_each(|store| self.dismiss_keeper(cx, view, store)),
             (ToFanout::Needs(needs), Some(stream)) => {
                 self.streams[stream].needs = needs;
                 self.review_cell(cx);
@@ -215,7 +202,10 @@ impl Fanout {
                 self.review_cell(cx);
             }
             (ToFanout::Stored(_) | ToFanout::Needs(_) | ToFanout::Room { .. }, None) => {}
-            (ToFanout::Lend(_) | ToFanout::LendNext { .. }, None) => {}
+            (
+                ToFanout::InStore(_) | ToFanout::Bookmarked(..) | ToFanout::Kept(..) | ToFanout::Resigned(_),
+                None,
+            ) => {}
             (ToFanout::Report(report), _) => cx.send(view.root, ToRoot::Report(from, report)),
             (ToFanout::Fetch(members, fetch), _) if from == view.root => {
                 self.fetches.ask(cx, members, &fetch)
@@ -238,8 +228,10 @@ impl Fanout {
         }
     }
 
-    pub fn link_broken(&mut self, cx: &Context, peer: NodeId) {
-        if self.streams.iter_mut().any(|stream| stream.member == peer && stream.break_off()) {
+    pub fn link_broken(&mut self, cx: &mut Context, view: &View, peer: NodeId) {
+        let Ok(member) = self.streams.binary_search_by_key(&peer, |stream| stream.member) else { return };
+        if self.streams[member].break_off() {
+            self.store_kept_by(member).into_iter().for_each(|store| self.dismiss_keeper(cx, view, store));
             self.review_cell(cx);
             self.plan_check(cx);
         }
@@ -253,14 +245,21 @@ impl Fanout {
 
     /// Goes on with what the last poll left undone.
     pub fn resume(&mut self, cx: &mut Context, view: &View) {
-        if self.streams.iter().any(|stream| stream.is_put_off) {
+        if self.put_off().next().is_some() {
             self.send_to_all(cx, view);
         }
     }
 
+    /// The next epoch of each member and keeper that waits only for the next poll.
+    fn put_off(&self) -> impl Iterator<Item = Epoch> {
+        let keepings = self.stores.iter().filter_map(|store| store.keeping.as_ref());
+        let members = self.streams.iter().filter(|stream| stream.is_put_off).map(|stream| stream.next);
+        members.chain(keepings.filter(|keeping| keeping.is_put_off).map(|keeping| keeping.next))
+    }
+
     pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
-        self.write_for_lenders(cx, view);
-        cx.quorum_lends = usize::from(self.quorum.cluster.lending) >= self.quorum.need;
+        self.count_sharers(cx, view);
+        cx.quorum_is_in_stores = usize::from(self.quorum.cluster.in_stores) >= self.quorum.need;
         if cx.now >= self.check_at {
             self.check(cx, view);
         }
@@ -287,22 +286,19 @@ impl Fanout {
             return;
         };
         if index == self.slots.len() {
-            let (hubs, stored) = (view.cells.len(), vec![false; self.streams.len()]);
-            self.slots.push_back(EpochSlot {
-                cell_fragments: vec![None; hubs],
-                missing: hubs,
-                common: None,
-                stored,
-                count: 0,
-                told: 0,
-            });
+            self.slots.push_back(EpochSlot::new(view.cells.len(), self.streams.len()));
         }
         let (slot, epoch) = (&mut self.slots[index], cell_fragments.epoch);
         slot.missing -= usize::from(slot.cell_fragments[origin].replace(cell_fragments).is_none());
         if slot.missing == 0 {
-            let blocks = slot.cell_fragments.iter().flatten().map(|cell| cell.block_len as usize);
-            let fragments = blocks.clone().map(|len| code::fragment_len(len, view.k));
-            self.ledger.add(epoch, blocks.sum::<usize>() as u64, fragments.sum::<usize>() as u64);
+            let fragments = slot.block_lens().map(|len| code::fragment_len(len, view.k)).sum::<usize>();
+            let is_packed = self.state.in_stores >= self.state.answering.max(1);
+            let sharers = if is_packed {
+                u64::from(self.state.in_stores).div_ceil(self.stores.len() as u64)
+            } else {
+                1
+            };
+            self.ledger.add(epoch, slot.block_lens().sum::<usize>() as u64, fragments as u64, sharers);
             self.table_bytes = slot
                 .cell_fragments
                 .iter()
@@ -317,6 +313,7 @@ impl Fanout {
     }
 
     fn send_to_all(&mut self, cx: &mut Context, view: &View) {
+        (0..self.stores.len()).for_each(|store| self.send_packs(cx, view, store));
         (0..self.streams.len()).for_each(|stream| self.send_batches(cx, view, stream));
         self.retire();
     }
@@ -328,25 +325,29 @@ impl Fanout {
         while stream.has_room(cx) && !self.rooms.leaves_out(stream) {
             let epoch = stream.next.max(first);
             let slot = self.slots.get_mut((epoch.0 - first.0) as usize);
-            let Some(slot) = slot.filter(|slot| slot.missing == 0) else { return };
-            if slot.common.is_none() && !cx.may_copy() {
-                stream.is_put_off = true;
-                return;
-            }
-            let batch = slot.common.clone().unwrap_or_else(|| slot.batch(cx, member, view.k));
-            stream.note_sent(cx.now, epoch, &batch, log_start);
-            if stream.pen.is_none() {
-                cx.send_now(
-                    stream.member,
-                    ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) },
-                );
+            let Some(slot) = slot.filter(|slot| slot.missing == 0) else { break };
+            if let Some(keeping) =
+                stream.store_for(epoch).and_then(|store| self.stores[store].keeping.as_ref())
+            {
+                if epoch >= keeping.next {
+                    break;
+                }
+                stream.note_sent(Dealt { epoch, at: cx.now, bytes: 0, is_packed: true }, keeping.sent_start);
+                self.has_uncounted |= epoch <= keeping.confirmed;
+                if !cx.outbox.pace.is_in_step() {
+                    stream.ping(cx);
+                }
                 continue;
             }
-            self.rounds.has_unwritten = true;
-            if !cx.outbox.pace.is_in_step() {
-                stream.ping(cx);
+            if slot.common.is_none() && !cx.may_copy() {
+                stream.is_put_off = true;
+                break;
             }
+            let batch = slot.common.clone().unwrap_or_else(|| slot.batch(cx, member, view.k));
+            stream.note_sent(Dealt { epoch, at: cx.now, bytes: batch.len(), is_packed: false }, log_start);
+            cx.send_now(stream.member, ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) });
         }
+        self.offer_store(cx, member);
     }
 
     /// An acknowledgement stands even if its sender is then wiped: the next incarnation is not caught up
@@ -398,7 +399,7 @@ impl Fanout {
     fn retire(&mut self) {
         while let Some(first) = self.first.filter(|&first| first <= self.quorum.durable)
             && let Some(slot) = self.slots.front().filter(|slot| slot.missing == 0)
-            && !self.streams.iter().any(|stream| stream.is_put_off && stream.next <= first)
+            && !self.put_off().any(|next| next <= first)
         {
             let log_start = slot
                 .cell_fragments
@@ -421,9 +422,9 @@ impl Fanout {
         let answering = || self.streams.iter().filter(|stream| stream.is_answering());
         let needs = || answering().filter_map(|stream| stream.needs);
         let (answering, needy) = (answering().count() as u16, needs().count() as u16);
-        let lending =
-            self.streams.iter().filter(|stream| stream.is_answering() && stream.pen.is_some()).count() as u16;
-        let state = CellState { answering, lending, needy, needs: needs().max(), shortage, ..self.state };
+        let is_joined = |stream: &&MemberStream| stream.is_answering() && stream.store_for(ENDLESS).is_some();
+        let in_stores = self.streams.iter().filter(is_joined).count() as u16;
+        let state = CellState { answering, in_stores, needy, needs: needs().max(), shortage, ..self.state };
         if std::mem::replace(&mut self.state, state) != state {
             self.tell_at = self.tell_at.min(cx.now + linger(cx));
         }
@@ -437,11 +438,10 @@ impl Fanout {
     fn check(&mut self, cx: &mut Context, view: &View) {
         self.check_at = Time::NEVER;
         self.streams.iter_mut().for_each(|stream| stream.check(cx));
-        self.update_lenders(cx);
+        let has_busy_store = self.check_stores(cx, view);
         self.tell_file_systems(cx);
         self.review_cell(cx);
-        let is_unsettled = |stream: &MemberStream| stream.is_waiting() || stream.has_unread_receipts();
-        if !self.slots.is_empty() || self.streams.iter().any(is_unsettled) {
+        if !self.slots.is_empty() || self.streams.iter().any(MemberStream::is_waiting) || has_busy_store {
             self.plan_check(cx);
         }
         // A large epoch reaches its origin's cell first, which must then wait for the others.
@@ -457,7 +457,7 @@ impl Fanout {
         // Members that answer and do not store have slow disks. Only a smaller k could do without them. But
         // none would if all disks are like that, as this node's own suggests. An epoch may wait for two records and two marks.
         let longest_wait =
-            (timeout * 10).max(5 * cx.sync_timer.latest(cx.now).max(self.rounds.latest(cx.now)));
+            (timeout * 10).max(5 * cx.sync_timer.latest(cx.now).max(self.slowest_pack(cx.now)));
         if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= longest_wait) {
             cx.reached(Rare::TooFewMembersStore);
             cx.complain(Complaint::Stalled);
@@ -467,23 +467,6 @@ impl Fanout {
 
     fn index_of(&self, epoch: Epoch) -> Option<usize> {
         epoch.0.checked_sub(self.first?.0).map(|index| index as usize)
-    }
-}
-
-impl EpochSlot {
-    fn batch(&mut self, cx: &mut Context, member: usize, k: usize) -> Arc<ByteBuf> {
-        let fragments = self.cell_fragments.iter().flatten().map(|cell_fragments| {
-            let (block_len, len) =
-                (cell_fragments.block_len as usize, code::fragment_len(cell_fragments.block_len as usize, k));
-            let start = if code::is_replicated(block_len, k) { 0 } else { member * len };
-            (block_len, &cell_fragments.fragments[start..][..len])
-        });
-        let mut batch = Vec::with_capacity(fragments.clone().map(|(_, fragment)| 5 + fragment.len()).sum());
-        fragments.for_each(|(block_len, fragment)| block::pack(&mut batch, block_len, fragment));
-        cx.note_copied(batch.len());
-        let batch = Arc::new(ByteBuf::from(batch));
-        self.common = (k == 1).then(|| batch.clone());
-        batch
     }
 }
 

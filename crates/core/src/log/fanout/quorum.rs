@@ -73,7 +73,7 @@ impl Quorum {
         if std::mem::replace(&mut self.cells[cell], state) != state {
             self.cluster = self.cells.iter().fold(CellState::default(), |all, cell| CellState {
                 answering: all.answering.saturating_add(cell.answering),
-                lending: all.lending.saturating_add(cell.lending),
+                in_stores: all.in_stores.saturating_add(cell.in_stores),
                 needy: all.needy.saturating_add(cell.needy),
                 needs: all.needs.max(cell.needs),
                 shortage: all.shortage.into_iter().chain(cell.shortage).reduce(Shortage::and),

@@ -292,7 +292,7 @@ mod tests {
             written_off: Default::default(),
             reason: Reason::Membership,
         };
-        let (store, mut fanout) = (FragmentStore::new(&mut cx, &[], &[]), Fanout::new(&cx, &view, 0));
+        let (store, mut fanout) = (FragmentStore::new(&mut cx, &[]), Fanout::new(&cx, &view, 0));
         fanout.ledger.logged += before;
         fanout.go_live(Progress::default());
         fanout.ledger.logged += since;

@@ -13,6 +13,7 @@
 mod findings;
 mod lineage;
 mod replay;
+mod stores;
 mod survey;
 
 pub use findings::{Doubt, Findings, Gap, SourcePosition};
@@ -20,7 +21,7 @@ pub use replay::Moment;
 
 use super::replica::SavedTable;
 use super::store::MARKED_FROM;
-use crate::types::disk::File;
+use crate::types::disk::{File, StoreFile};
 use crate::types::messages::Lineage;
 use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
@@ -40,6 +41,8 @@ pub struct Wreck {
     pub listed: Vec<NodeId>,
     /// Each disk's node, and its files. Several may be copies of one.
     pub disks: Vec<(NodeId, Vec<File>)>,
+    /// The files of each store. These too may be copies of one.
+    pub stores: Vec<Vec<StoreFile>>,
     pub tables: Vec<SavedTables>,
 }
 
@@ -64,6 +67,7 @@ pub struct Salvaged {
 pub enum SalvageError {
     /// A file on the disk that has this place in the [`Wreck`].
     Unreadable(usize, String),
+    UnreadableStore(String),
     /// Nothing says which fragments count, or how they were coded.
     NoHistory,
 }
@@ -71,7 +75,7 @@ pub enum SalvageError {
 /// What the sources hold of one history, and where in it each of them stands.
 struct Followed {
     replayed: Replayed,
-    /// The nodes whose disks have lost their marks, and so may have lost their last writes unnoticed.
+    /// The nodes whose disks have lost their marks or their stores, and so may have lost their last writes unnoticed.
     unmarked: BTreeSet<NodeId>,
     /// The most that any disk knows of it.
     progress: Progress,
@@ -80,7 +84,7 @@ struct Followed {
 }
 
 impl Wreck {
-    /// `read` is given a disk's place in `disks`, and returns one of its files whole.
+    /// `read` is given a disk's place in `disks`, or a store's in `stores`, and returns one of its files whole.
     pub fn salvage(
         mut self,
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
@@ -155,17 +159,28 @@ impl Wreck {
     ) -> Result<Followed, SalvageError> {
         let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
         let mut unmarked = BTreeSet::new();
+        for (store, files) in self.stores.iter().enumerate() {
+            for &file in files {
+                survey
+                    .read_store(file, &read(store, File::Kept(file)).map_err(SalvageError::UnreadableStore)?);
+            }
+        }
         for (disk, (node, files)) in self.disks.iter().enumerate() {
-            let mut is_marked = chosen.point.history.format < MARKED_FROM;
+            let (mut is_marked, mut bookmarks) = (chosen.point.history.format < MARKED_FROM, Vec::new());
             for &file in files.iter().filter(|file| matches!(file, File::Marks | File::OuterMarks)) {
-                is_marked |= survey.read_marks(*node, &read(disk, file).map_err(on(disk))?);
+                is_marked |= survey.read_marks(*node, &read(disk, file).map_err(on(disk))?, &mut bookmarks);
             }
             let segments = files.iter().filter_map(|&file| match file {
                 File::Segment(segment) => Some((segment, read(disk, file))),
                 _ => None,
             });
-            disks.push(survey.read_disk(*node, lineages[disk].clone(), segments).map_err(on(disk))?);
-            unmarked.extend((!is_marked && disks[disk].epochs.is_some()).then_some(*node));
+            disks.push(
+                survey.read_disk(*node, lineages[disk].clone(), &bookmarks, segments).map_err(on(disk))?,
+            );
+            unmarked.extend(
+                (!is_marked && disks[disk].epochs.is_some() || survey.lacks_store(&bookmarks))
+                    .then_some(*node),
+            );
         }
         survey.finish();
         let mut replay = Merger::new(chosen, survey.progress);

@@ -2,11 +2,14 @@
 
 use super::findings::SourcePosition;
 use super::lineage::Chosen;
+use super::stores::Stores;
 use crate::log::fragments::{Blocks, Decoding, Fragments};
+use crate::log::shared::layout::Bookmark;
 use crate::log::store::{LogMarks, Remains};
+use crate::types::disk::StoreFile;
 use crate::types::messages::Lineage;
 use crate::types::quorum::marks_only_what_all_hold;
-use crate::types::recovery_point::{Coverage, Progress};
+use crate::types::recovery_point::{Coverage, Progress, ViewTag};
 use crate::types::{Epoch, NodeId, ViewId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +24,7 @@ pub(super) struct Survey<'a> {
     undecoded: BTreeMap<Epoch, Fragments>,
     /// The newest epoch of the last view that each node is known to have had whole.
     marked: BTreeMap<NodeId, Epoch>,
+    stores: Stores,
 }
 
 impl<'a> Survey<'a> {
@@ -33,15 +37,37 @@ impl<'a> Survey<'a> {
             epochs: BTreeMap::new(),
             undecoded: BTreeMap::new(),
             marked: BTreeMap::new(),
+            stores: Stores::default(),
         }
+    }
+
+    /// Call it before any disk is read.
+    pub fn read_store(&mut self, file: StoreFile, bytes: &[u8]) {
+        let mut stores = std::mem::take(&mut self.stores);
+        stores.read(self.salt, file, bytes, |node, key, batch| _ = self.add_batch(node, key, batch));
+        self.stores = stores;
+    }
+
+    /// Whether a keeper may have marked more for this disk than is known.
+    pub fn lacks_store(&self, bookmarks: &[Bookmark]) -> bool {
+        let last = self.chosen.point.history.tag().view;
+        let mut open = bookmarks.iter().filter(|it| it.is_open && it.tenure.view == last);
+        open.any(|it| self.stores.of(it.tenure).and_then(|remains| remains.marked).is_none())
     }
 
     /// What a majority has had whole may have been acknowledged, so it is missed if it is gone. Returns whether the
     /// marks can tell how far their disk's log went.
-    pub fn read_marks(&mut self, node: NodeId, file: &[u8]) -> bool {
+    pub fn read_marks(&mut self, node: NodeId, file: &[u8], bookmarks: &mut Vec<Bookmark>) -> bool {
         let Some(marks) = LogMarks::read(self.salt, node, file) else { return false };
         let point = &self.chosen.point;
-        for (holder, (_, epoch)) in marks.held_by_each(node).filter(|(_, key)| key.0 == point.history.tag()) {
+        bookmarks.extend(&marks.bookmarks.all);
+        let kept = bookmarks.iter().filter(|it| it.is_open).filter_map(|bookmark| {
+            let remains = self.stores.of(bookmark.tenure)?;
+            Some((node, (remains.tag, remains.marked.filter(|&marked| marked >= bookmark.from)?)))
+        });
+        for (holder, (_, epoch)) in
+            marks.held_by_each(node).chain(kept).filter(|(_, key)| key.0 == point.history.tag())
+        {
             self.marked.entry(holder).and_modify(|known| *known = epoch.max(*known)).or_insert(epoch);
         }
         let (members, mut marked) = (point.members.len(), Vec::from_iter(self.marked.values().copied()));
@@ -57,6 +83,7 @@ impl<'a> Survey<'a> {
         &mut self,
         node: NodeId,
         lineage: Option<Lineage>,
+        bookmarks: &[Bookmark],
         segments: impl Iterator<Item = (u32, Result<Vec<u8>, String>)>,
     ) -> Result<SourcePosition, String> {
         let history = &self.chosen.point.history;
@@ -64,15 +91,21 @@ impl<'a> Survey<'a> {
         for (segment, pages) in segments {
             for ((tag, epoch), batch) in remains.read(self.salt, node, segment, &pages?)? {
                 tags.insert(tag);
-                let span = history.view_span_of(epoch).filter(|span| span.tag == tag);
-                let fragments =
-                    span.and_then(|_| Fragments::of(&self.chosen.point, node, epoch, vec![batch.to_vec()]));
-                let Some(fragments) = fragments else { continue };
-                held.insert(epoch);
-                self.add(epoch, fragments);
+                held.extend(self.add_batch(node, (tag, epoch), batch).then_some(epoch));
             }
         }
-        let (progress, mut log_start) = (remains.progress(), history.log_start);
+        let (mut progress, mut log_start) = (remains.progress(), history.log_start);
+        for (&bookmark, kept) in bookmarks.iter().filter_map(|it| Some((it, self.stores.of(it.tenure)?))) {
+            let counts =
+                |&epoch: &Epoch| history.view_span_of(epoch).is_some_and(|span| span.tag == kept.tag);
+            held.extend(kept.held_by(node, bookmark).filter(counts));
+            tags.insert(kept.tag);
+            progress.merge(kept.progress);
+        }
+        // Any keeper may have removed this disk's slices, once they were trimmed.
+        if !bookmarks.is_empty() {
+            log_start = self.trimmed_by_keepers().map(|it| it.log_start).fold(log_start, Epoch::max);
+        }
         let has_log = lineage.is_some();
         let is_apart = self.chosen.is_apart(&lineage.unwrap_or_default(), progress, &tags);
         if !is_apart && self.chosen.has_all_of(progress) {
@@ -96,10 +129,32 @@ impl<'a> Survey<'a> {
 
     /// Call it once all disks are read.
     pub fn finish(&mut self) {
+        for progress in Vec::from_iter(self.trimmed_by_keepers()) {
+            self.progress.merge(progress);
+            self.extents.insert((progress.view, (progress.log_start, progress.durable)));
+        }
         for (epoch, mut fragments) in std::mem::take(&mut self.undecoded) {
             fragments.close();
             self.add(epoch, fragments);
         }
+    }
+
+    /// What the keepers of this history have known.
+    fn trimmed_by_keepers(&self) -> impl Iterator<Item = Progress> {
+        let is_ours = |tag, seen| {
+            self.chosen.point.history.view_spans.iter().any(|span| span.tag == tag)
+                && self.chosen.has_all_of(seen)
+                && !self.chosen.point.has_left_behind(seen)
+        };
+        self.stores.all().filter(move |it| is_ours(it.tag, it.progress)).map(|it| it.progress)
+    }
+
+    /// Returns whether it is of this history.
+    fn add_batch(&mut self, node: NodeId, (tag, epoch): (ViewTag, Epoch), batch: &[u8]) -> bool {
+        let point = &self.chosen.point;
+        let span = point.history.view_span_of(epoch).filter(|span| span.tag == tag);
+        let fragments = span.and_then(|_| Fragments::of(point, node, epoch, vec![batch.to_vec()]));
+        fragments.map(|fragments| self.add(epoch, fragments)).is_some()
     }
 
     fn add(&mut self, epoch: Epoch, mut fragments: Fragments) {

@@ -8,6 +8,7 @@
 
 use super::record::Key;
 use crate::context::Context;
+use crate::log::shared::layout::Bookmarks;
 use crate::types::disk::{ALIGN, File, Op, OpId, SECTOR};
 use crate::types::recovery_point::{LogPosition, ViewTag};
 use crate::types::witness::Witness;
@@ -19,7 +20,6 @@ use smallvec::SmallVec;
 const WRITTEN_BYTES: usize = 2 * ALIGN;
 /// Earlier formats kept no marks.
 pub const MARKED_FROM: Format = Format(30);
-const LENDERS_IN_A_SLOT: usize = 30;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::log) struct LogMarks {
@@ -32,12 +32,15 @@ pub(in crate::log) struct LogMarks {
     mended: u64,
     /// The first damage that these marks know of took all earlier ones.
     were_lost: bool,
-    /// The last view in which this node wrote for lenders, and the newest epoch that it has flushed for each.
-    /// A slot has only a share of them. Each keeps its place, and so its slots.
+    /// In format 30 a hub wrote its members' segments: the last view in which it did, and the newest epoch that it had
+    /// flushed for each. A slot has only a share of them. They are read, and no longer written.
     lent_in: ViewTag,
     lent: Vec<(NodeId, Epoch)>,
     /// The last view that was marked, and how many marks show that an epoch of it was durable.
     quorum: Option<(ViewTag, u16)>,
+    /// They follow the rest in each slot.
+    #[serde(skip)]
+    pub bookmarks: Bookmarks,
 }
 
 #[derive(Default)]
@@ -79,11 +82,6 @@ impl LogMarks {
         marks.is_some_and(|marks| marks.held.is_some())
     }
 
-    /// What a hub writes at the end of a lender's segment.
-    pub fn lent_page(salt: u32, lender: NodeId, held: Key) -> Vec<u8> {
-        LogMarks { held: Some(held), ..LogMarks::default() }.to_slot(salt, lender).repeat(ALIGN / SECTOR)
-    }
-
     /// The newest batch that each disk is known to have had whole, if these are the marks of `owner`.
     pub fn held_by_each(&self, owner: NodeId) -> impl Iterator<Item = (NodeId, Key)> {
         let lent = self.lent.iter().map(|&(lender, epoch)| (lender, (self.lent_in, epoch)));
@@ -119,6 +117,7 @@ impl LogMarks {
             found: self.found.max(other.found),
             mended: self.mended.max(other.mended),
             were_lost: self.were_lost || other.were_lost,
+            bookmarks: std::cmp::max_by_key(self.bookmarks, other.bookmarks, |it| it.serial),
             ..self
         }
     }
@@ -136,24 +135,18 @@ impl LogMarks {
 
     fn in_slot(salt: u32, node: NodeId, slot: &[u8]) -> Option<LogMarks> {
         let (sum, body) = slot.split_first_chunk()?;
-        (*sum == checksum(salt, node, body)).then(|| postcard::from_bytes(body).ok())?
+        let (marks, bookmarks) =
+            (*sum == checksum(salt, node, body)).then(|| postcard::from_bytes(body).ok())??;
+        Some(LogMarks { bookmarks, ..marks })
     }
 
-    fn to_slot(&self, salt: u32, node: NodeId) -> [u8; SECTOR] {
+    fn to_file(&self, salt: u32, node: NodeId) -> Vec<u8> {
         let mut slot = [0; SECTOR];
         let (sum, body) = slot.split_first_chunk_mut().expect("a sector is longer than a checksum");
-        postcard::to_slice(self, body).expect("a sector has room for so many numbers");
+        let own = LogMarks { lent_in: ViewTag::default(), lent: Vec::new(), ..self.clone() };
+        postcard::to_slice(&(own, &self.bookmarks), body).expect("a sector has room for so many numbers");
         *sum = checksum(salt, node, body);
-        slot
-    }
-
-    /// Each half has every slot.
-    fn to_file(&self, salt: u32, node: NodeId) -> Vec<u8> {
-        let shares = self.lent.chunks(LENDERS_IN_A_SLOT).chain(self.lent.is_empty().then_some(&[][..]));
-        let slots =
-            Vec::from_iter(shares.map(|it| LogMarks { lent: it.to_vec(), ..*self }.to_slot(salt, node)));
-        let half = slots.iter().cycle().take(slots.len().next_multiple_of(WRITTEN_BYTES / 2 / SECTOR));
-        Vec::from_iter(half.copied()).as_flattened().repeat(2)
+        slot.repeat(WRITTEN_BYTES / SECTOR)
     }
 }
 
@@ -178,7 +171,9 @@ impl MarkFile {
 
     /// `None` until they have been read.
     pub fn witness(&self, me: NodeId) -> Option<Witness> {
-        let mut witness = self.is_loaded().then(|| self.synced.witness(me))?;
+        // A keeper may have marked more for it.
+        let marks = if self.wanted.bookmarks.all.is_empty() { &self.synced } else { &self.wanted };
+        let mut witness = self.is_loaded().then(|| marks.witness(me))?;
         witness.extend(&self.as_read);
         Some(witness)
     }
@@ -198,7 +193,7 @@ impl MarkFile {
         self.wanted.held = self.wanted.held.max(Some(key));
     }
 
-    /// A hub has marked this in a segment, so it is on the disk. The file has yet to say so.
+    /// A hub of format 30 has marked this in a segment, so it is on the disk. The file has yet to say so.
     pub fn note_found(&mut self, held: Option<Key>) {
         (self.wanted.held, self.synced.held) = (self.wanted.held.max(held), self.synced.held.max(held));
     }
@@ -225,8 +220,12 @@ impl MarkFile {
         self.was_whole = true;
     }
 
-    pub fn note_lent(&mut self, lender: NodeId, key: Key) {
-        self.wanted.note_lent(lender, key);
+    pub fn bookmarks_mut(&mut self) -> &mut Bookmarks {
+        &mut self.wanted.bookmarks
+    }
+
+    pub fn has_synced_bookmarks(&self) -> bool {
+        self.wanted.bookmarks.serial == self.synced.bookmarks.serial
     }
 
     pub fn note_damaged(&mut self, newest: Option<Key>) {
@@ -310,30 +309,37 @@ fn checksum(salt: u32, node: NodeId, body: &[u8]) -> [u8; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::shared::layout::{Bookmark, MOST_BOOKMARKS, PackPlace};
+    use crate::types::disk::Tenure;
     use crate::types::ids::LARGEST_COUNT;
     use crate::types::{Incarnation, ViewId};
 
     #[test]
-    fn either_half_of_the_file_has_the_largest_marks_whole() {
+    fn any_sector_of_the_file_has_the_largest_marks_whole() {
         let tag = ViewTag { view: ViewId(LARGEST_COUNT), root: Incarnation(u64::MAX) };
         let (epoch, found) = (Epoch(LARGEST_COUNT), u64::MAX);
-        for lenders in [0, 1, 30, 31, 1000] {
-            let (key, lent) = (Some((tag, epoch)), (0..lenders).map(|it| (NodeId(u16::MAX - it), epoch)));
-            let marks = LogMarks {
-                held: key,
-                quorum: Some((tag, u16::MAX)),
-                damaged: key,
-                found,
-                mended: found,
-                were_lost: true,
-                lent_in: if lenders > 0 { tag } else { ViewTag::default() },
-                lent: lent.collect(),
-            };
-            let file = marks.to_file(5, NodeId(1));
-            assert!(file.len().is_multiple_of(WRITTEN_BYTES));
-            for half in file.chunks(file.len() / 2) {
-                assert!(LogMarks::read(5, NodeId(1), half) == Some(marks.clone()));
-            }
+        let bookmark = Bookmark {
+            tenure: Tenure { view: tag.view, id: u64::MAX },
+            seat: u16::MAX,
+            quorum: u16::MAX,
+            from: epoch,
+            newest: Some(PackPlace { epoch, segment: u32::MAX, page: u32::MAX }),
+            is_open: true,
+        };
+        let marks = LogMarks {
+            held: Some((tag, epoch)),
+            quorum: Some((tag, u16::MAX)),
+            damaged: Some((tag, epoch)),
+            found,
+            mended: found,
+            were_lost: true,
+            bookmarks: Bookmarks { serial: LARGEST_COUNT, all: vec![bookmark; MOST_BOOKMARKS] },
+            ..LogMarks::default()
+        };
+        let file = marks.to_file(5, NodeId(1));
+        assert_eq!(file.len(), WRITTEN_BYTES);
+        for slot in file.chunks(SECTOR) {
+            assert!(LogMarks::read(5, NodeId(1), slot) == Some(marks.clone()));
         }
     }
 }

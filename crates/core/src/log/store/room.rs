@@ -18,7 +18,7 @@ impl FragmentStore {
     /// How many bytes it can store after [`FragmentStore::free_dead`].
     pub fn room(&self, cx: &Context, history: &History, current: ViewTag) -> u64 {
         let kept = self.index.iter().filter(|&(&key, _)| !is_dead(key, history, current, self.progress()));
-        let kept = BTreeSet::from_iter(kept.map(|(_, place)| place.segment));
+        let kept = BTreeSet::from_iter(kept.filter_map(|(_, place)| place.own_segment()));
         let in_use: u64 = kept.into_iter().filter_map(|segment| self.segments.len_in_use(segment)).sum();
         cx.disk_space.free_bytes().saturating_add(self.segments.bytes() - in_use)
     }
@@ -59,6 +59,7 @@ mod tests {
         cx.settings.limits.segment_bytes = SEGMENT;
         let (mut store, mut peak) = (FragmentStore::default(), 0);
         store.marks.take_for_whole();
+        store.read_store(&mut cx, None);
         for (view, record) in (2..).zip([16, 200, 132, 248, 100, 400].map(|kib| kib << 10)) {
             store.set_packing(packs);
             store.free_dead(&mut cx, &History::begun_by(tag(1), 1, 1), tag(view));

@@ -64,7 +64,7 @@ impl FragmentStore {
             return Time::NEVER;
         };
         scrub.last = Some((cx.now, reading.len));
-        scrub.cursor = reading.last_key();
+        scrub.cursor = reading.keys().last();
         scrub.behind += reading.weight();
         scrub.reading = Some(reading);
         Time::NEVER

@@ -6,7 +6,6 @@
 use crate::context::Context;
 use crate::types::Time;
 use crate::types::disk::{ALIGN, File, Op};
-use crate::types::planted::Bug;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,10 +21,6 @@ pub(super) struct Segments {
     prepare_at: Option<u64>,
     /// When the next surplus segment is due to go.
     remove_at: Option<Time>,
-    /// The open segment may hold a stray beyond its end, left over from an earlier use.
-    rest_may_have_strays: bool,
-    /// This member lends, so it opens no segment that may hold a stray.
-    shuns_strays: bool,
     /// `Some` while a record that does not fit makes its segment grow, so that no end of one goes unused. With the bytes of
     /// such growth, less those of the free segments that were removed for it.
     packing: Option<i64>,
@@ -38,10 +33,6 @@ struct Segment {
     serial: u64,
     /// Needed fragment batches in it, and one more if it has the newest label. Without any, it is free.
     uses: usize,
-    /// A hub may yet write to it. So it is never written again, and is removed once it is free.
-    is_given_up: bool,
-    /// It may hold a *stray*: a batch that the log still needs, in a place that the index does not know.
-    may_have_strays: bool,
 }
 
 impl Segments {
@@ -74,7 +65,7 @@ impl Segments {
         self.files.get(&segment).filter(|file| file.uses > 0).map(|file| file.len)
     }
 
-    pub fn has_room(&self, cx: &Context, len: u64) -> bool {
+    fn has_room(&self, cx: &Context, len: u64) -> bool {
         self.end.is_some_and(|(_, offset)| offset + len <= cx.settings.limits.segment_bytes)
     }
 
@@ -106,48 +97,12 @@ impl Segments {
     /// Moves on to that segment, whose first record has this serial number.
     pub fn open_at(&mut self, cx: &mut Context, segment: u32, serial: u64) {
         self.file(segment).serial = serial;
-        let may_have_strays = self.file(segment).may_have_strays;
-        self.resume(cx, segment, 0, may_have_strays);
-    }
-
-    /// The next record opens another.
-    pub fn close(&mut self) {
-        self.end = None;
-    }
-
-    pub fn give_up(&mut self, segment: u32) {
-        self.file(segment).is_given_up = true;
-        self.end.take_if(|(open, _)| *open == segment);
-    }
-
-    pub fn suspect_strays(&mut self, segment: u32) {
-        self.file(segment).may_have_strays = true;
-    }
-
-    /// Call it before a loan: a start could list a stray, and the hub's write could land on it afterwards. Returns
-    /// whether the open segment had to be closed.
-    pub fn shun_strays(&mut self, cx: &Context) -> bool {
-        self.shuns_strays = !cx.planted(Bug::LendOverStray);
-        let must_close =
-            self.shuns_strays && self.rest_may_have_strays && !cx.planted(Bug::LendRestOverStray);
-        self.end.take_if(|_| must_close).is_some()
-    }
-
-    /// [`Segments::prepare`] for a lender, which hears late how full its segment is. Returns the next one, once that
-    /// should be lent too. The rest of the open one may then go unused, so not before half of it is written.
-    pub fn next_to_lend(&mut self, cx: &mut Context) -> Option<u32> {
-        let (_, offset) = self.end?;
-        let is_due = self.prepare_at.take_if(|&mut at| offset > at * 6 / 7).is_some();
-        let is_time = self.prepare_at.is_none() && offset >= cx.settings.limits.segment_bytes / 2;
-        let next = (is_due || is_time).then(|| self.next(cx))?;
-        self.allocate(cx, next);
-        is_time.then_some(next)
+        self.resume(cx, segment, 0);
     }
 
     /// The next record goes here.
-    pub fn resume(&mut self, cx: &mut Context, segment: u32, offset: u64, rest_may_have_strays: bool) {
+    pub fn resume(&mut self, cx: &mut Context, segment: u32, offset: u64) {
         self.end = Some((segment, offset));
-        self.rest_may_have_strays = rest_may_have_strays;
         self.prepare_at = Some(cx.rng.u64(..=cx.settings.limits.segment_bytes * 7 / 8));
     }
 
@@ -167,7 +122,7 @@ impl Segments {
         let Some((segment, offset)) = self.end else { return };
         self.allocate(cx, segment);
         if self.prepare_at.take_if(|&mut at| offset > at).is_some() {
-            let next = self.next(cx);
+            let next = self.next();
             self.allocate(cx, next);
         }
     }
@@ -180,7 +135,7 @@ impl Segments {
         }
         for segment in self.free() {
             let file = self.file(segment);
-            if file.len > 2 * cx.settings.limits.segment_bytes || file.is_given_up {
+            if file.len > 2 * cx.settings.limits.segment_bytes {
                 self.remove(cx, segment);
             }
         }
@@ -229,16 +184,9 @@ impl Segments {
         free
     }
 
-    /// The segment to open next. If each free one may hold a stray, a lender makes the oldest anew.
-    pub fn next(&mut self, cx: &mut Context) -> u32 {
-        let is_shunned = |segment: &u32| self.shuns_strays && self.files[segment].may_have_strays;
-        let usable = self.free().into_iter().filter(|segment| !self.files[segment].is_given_up);
-        let Some(next) = usable.min_by_key(is_shunned) else { return self.create() };
-        if is_shunned(&next) {
-            self.remove(cx, next);
-            self.found(next, 0, 0);
-        }
-        next
+    /// The segment to open next.
+    pub fn next(&mut self) -> u32 {
+        self.free().first().copied().unwrap_or_else(|| self.create())
     }
 
     fn create(&mut self) -> u32 {

@@ -8,7 +8,6 @@ use super::Reading;
 use super::record::{DiskRecord, Key, Label, Listing, OtherVersion};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, OpId};
-use crate::types::planted::Bug;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An opening record that is longer than this only costs two segments their shortcut.
@@ -25,8 +24,6 @@ pub(super) struct StartupScan {
     /// By segment and serial number, since a listing may be of a segment's earlier use.
     listings: BTreeMap<(u32, u64), Listing>,
     pub findings: StartupFindings,
-    /// A hub may have written to these since the driver synced them.
-    pub borrowed: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -34,11 +31,9 @@ pub(super) struct StartupFindings {
     pub listings: Vec<Listing>,
     /// The segments whose listings were taken on trust.
     pub unaudited: BTreeSet<u32>,
-    /// The segments in which records of an earlier use were seen.
-    pub with_leftovers: BTreeSet<u32>,
     /// The newest label, and its segment.
     pub label: Option<(Label, u32)>,
-    /// The newest batch that a hub has marked. One in a listed segment would say no more than the listing.
+    /// The newest batch that a hub of format 30 has marked. One in a listed segment would say no more than the listing.
     pub lent_mark: Option<Key>,
 }
 
@@ -48,8 +43,8 @@ enum StartupStep {
 }
 
 impl StartupScan {
-    pub fn new(cx: &mut Context, segments: Vec<(u32, u64)>, borrowed: Vec<u32>) -> StartupScan {
-        let mut startup = StartupScan { unopened: segments, borrowed, ..StartupScan::default() };
+    pub fn new(cx: &mut Context, segments: Vec<(u32, u64)>) -> StartupScan {
+        let mut startup = StartupScan { unopened: segments, ..StartupScan::default() };
         startup.read_next(cx);
         startup
     }
@@ -83,9 +78,6 @@ impl StartupScan {
                 // What is older than its opening record is left over from an earlier use.
                 let serial = self.serials.get(&segment).copied().unwrap_or(0);
                 let current = records.iter().filter(|record| record.label.serial >= serial);
-                if records.iter().any(|record| record.label.serial < serial) {
-                    self.findings.with_leftovers.insert(segment);
-                }
                 let records = current.map(DiskRecord::entry).collect();
                 self.findings.listings.push(Listing { segment, serial, records });
             }
@@ -95,13 +87,7 @@ impl StartupScan {
     }
 
     fn read_next(&mut self, cx: &mut Context) {
-        let mut read = |segment, len| {
-            let mut reading = Reading::begin(cx, segment, 0, len, Vec::new());
-            if self.borrowed.contains(&segment) && !cx.planted(Bug::TrustLateWrite) {
-                reading.then_sync(cx, segment);
-            }
-            reading
-        };
+        let mut read = |segment, len| Reading::begin(cx, segment, 0, len, Vec::new());
         if let Some((segment, len)) = self.unopened.pop() {
             self.reading = Some((read(segment, OPENING_BYTES), StartupStep::Opening(segment, len)));
             return;

@@ -2,7 +2,7 @@
 
 use super::{HomeQuestion, Message, Writes};
 use crate::types::charge::Charge;
-use crate::types::disk::{FileSystemId, LoanId};
+use crate::types::disk::{FileSystemId, StoreId, Tenure};
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, UserId, Value};
 use crate::types::memory::Memory;
 use crate::types::recovery_point::{LogPosition, Progress, Span, ViewTag};
@@ -25,6 +25,7 @@ pub(crate) enum LogMessage {
     Question(Box<HomeQuestion>),
     Hub(ToFanout),
     Member(ToLogServer),
+    Keeper(Box<ToKeeper>),
     Standby(ToStandby),
     /// From a standby to its home, which answers with [`ToStandby::Follow`].
     StandbyAdrift {
@@ -73,10 +74,14 @@ pub(crate) enum ToFanout {
     Hello(Incarnation),
     /// From a member: these epochs are synced. With none, it answers a ping.
     Stored(SmallVec<[Epoch; 2]>),
-    /// From a member: the hub is to write all that it has not acknowledged, with this pen. It heeds no `Store` meanwhile.
-    Lend(ByteBuf),
-    /// From a lender: the segment to go on with, when that of the loan `after` is full.
-    LendNext { after: LoanId, loan: LoanId, segment: u32 },
+    /// From a member: its fragments may go to this store.
+    InStore(StoreId),
+    /// From a member: its directory has an open bookmark of that tenure, which has come to this epoch.
+    Bookmarked(Tenure, Epoch),
+    /// From a keeper: its packs through this epoch are marked, and no seal came before that. With none, it is ready.
+    Kept(Tenure, Option<Epoch>),
+    /// From a keeper: it has met a seal, or lost a file.
+    Resigned(Tenure),
     /// From a member: it is caught up once the log is trimmed to this epoch.
     Needs(Option<Epoch>),
     /// From a member: it can store so many bytes more, and its log has so many.
@@ -111,8 +116,8 @@ pub(crate) struct CellFragments {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CellState {
     pub answering: u16,
-    /// How many of those lend.
-    pub lending: u16,
+    /// How many of those have their fragments go to a store.
+    pub in_stores: u16,
     /// How many of those wait to be caught up, and the log start that would make them all so.
     pub needy: u16,
     pub needs: Option<Epoch>,
@@ -142,17 +147,20 @@ pub(crate) enum ToLogServer {
     HelloReply {
         to: Incarnation,
         sent: Epoch,
-        /// The hub's own, if it shares that incarnation's device.
-        borrower: Option<Incarnation>,
     },
-    /// To a lender that has been quiet.
+    /// To a member in a store that has been quiet.
     Ping,
-    /// To a lender: receipts are waiting. The hub's last round of writes took so long.
-    Collect {
-        round_us: u32,
+    /// The packs of that tenure have a slice for this member, from this epoch on. It has been sent all earlier ones that
+    /// are not durable. The hub counts nothing more of any other tenure.
+    Offer {
+        tenure: Tenure,
+        seat: u16,
+        from: Epoch,
     },
-    /// The hub has no write under way under this loan or the next, and will make no more.
-    Returned(LoanId),
+    /// There are new packs in the member's store. The last took so long to be marked.
+    Follow {
+        took_us: u32,
+    },
     Store {
         epoch: Epoch,
         /// Shared, because with k = 1 it is the whole epoch, and the same for every member.
@@ -172,6 +180,36 @@ pub(crate) enum ToLogServer {
         epoch: Epoch,
         asks: bool,
     },
+}
+
+/// From a hub, to the member that writes a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToKeeper {
+    /// With the tenures of this view that it replaces, and for each an epoch beyond all that it was sent.
+    Appoint(Tenure, Vec<(Tenure, Epoch)>),
+    Pack(Tenure, Pack),
+    Dismiss(Tenure),
+}
+
+impl ToKeeper {
+    pub fn tenure(&self) -> Tenure {
+        let (ToKeeper::Appoint(tenure, _) | ToKeeper::Pack(tenure, _) | ToKeeper::Dismiss(tenure)) = self;
+        *tenure
+    }
+}
+
+/// One epoch's fragment batches for the members of one store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Pack {
+    pub epoch: Epoch,
+    pub progress: Progress,
+    /// Each with the last epoch that its directory is known to have a bookmark at.
+    pub roster: Vec<(NodeId, Epoch)>,
+    /// One for each of the roster, all of one length; or one for all.
+    pub slices: Arc<ByteBuf>,
+    pub are_same: bool,
+    /// Some member's disk is, so the keeper should have no files to spare.
+    pub is_short_of_room: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,7 +274,7 @@ pub(crate) struct RecoveryReport {
     pub caught_up: bool,
     /// Its disk was found empty, and the log has not yet been trimmed past that time.
     pub wiped: bool,
-    /// The newest batch of a live view that its disk is known to have had whole, and each disk that it has written as a hub.
+    /// The newest batch of a live view that its disk is known to have had whole. In format 30 a hub's had those of its members too.
     pub marks: Vec<(NodeId, (ViewTag, Epoch))>,
     /// Damage has taken its marks, and it has not caught up since.
     pub has_lost_marks: bool,
@@ -398,6 +436,7 @@ addressed! {
     Question(HomeQuestion),
     Hub(ToFanout),
     Member(ToLogServer),
+    Keeper(ToKeeper),
     Standby(ToStandby),
     Root(ToRoot),
     Loader(ToLoader),

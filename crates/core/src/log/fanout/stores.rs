@@ -1,0 +1,267 @@
+//! A hub's side of its members' stores: it sends each keeper one pack for an epoch, and counts the members.
+//!
+//! Invariant: a member counts for an epoch only if its keeper has marked that and found no seal, and the member's
+//! directory has a bookmark of the tenure. That alone keeps writes safe.
+//!
+//! Invariant: it must also have been heard since the epoch was whole. So a hub that is cut off from its members
+//! acknowledges nothing, though it writes their store. A busy member speaks in every tick anyway, and any other is pinged.
+
+use super::Fanout;
+use super::keeping::StoreStream;
+use super::member_stream::{MemberStream, Share};
+use crate::context::Context;
+use crate::log::shared::layout::{self, LISTED_IN_HEAD};
+use crate::types::disk::{StoreId, Tenure};
+use crate::types::messages::{Pack, ToLogServer};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::ViewTag;
+use crate::types::view::View;
+use crate::types::{Epoch, Time};
+use serde_bytes::ByteBuf;
+use smallvec::SmallVec;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A member follows its store once in so many epochs, so that one head tells it all. Each has its own turn: the disk
+/// would hold up the packs if all wrote their bookmarks at once.
+const FOLLOW_EVERY: u64 = LISTED_IN_HEAD as u64 * 7 / 8;
+
+impl Fanout {
+    pub(super) fn note_store(&mut self, cx: &mut Context, view: &View, member: usize, id: StoreId) {
+        if self.streams[member].share.is_some() || !self.streams[member].is_attached() {
+            return;
+        }
+        let store = self.stores.iter().position(|store| store.id == id).unwrap_or_else(|| {
+            self.stores.push(StoreStream::new(id));
+            self.stores.len() - 1
+        });
+        self.streams[member].share = Some((store, Share::Waiting));
+        self.appoint_keepers(cx, view);
+        self.send_batches(cx, view, member);
+    }
+
+    /// The hub itself if it can, since that saves copying the packs.
+    pub(super) fn appoint_keepers(&mut self, cx: &mut Context, view: &View) {
+        for (index, store) in self.stores.iter_mut().enumerate().filter(|(_, store)| store.keeping.is_none())
+        {
+            let sharers = self.streams.iter().filter(|it| it.is_answering() && it.store() == Some(index));
+            let is_own = cx.store == Some(store.id) && store.last_keeper.is_none();
+            let sharers = sharers.map(|stream| stream.member).filter(|&member| member == cx.me || !is_own);
+            // Those after the last one come first.
+            let keeper = sharers.max_by_key(|&member| (Some(member) < store.last_keeper, member));
+            if let Some(keeper) = keeper.filter(|_| cx.now >= store.appoint_at && self.progress.is_some()) {
+                store.appoint(cx, view.id, keeper);
+            }
+        }
+        if !self.stores.is_empty() {
+            self.plan_check(cx);
+        }
+    }
+
+    /// Its members are sent again whatever they have not been counted for, and write that themselves.
+    pub(super) fn dismiss_keeper(&mut self, cx: &mut Context, view: &View, store: usize) {
+        let log_start = self.log_start();
+        self.stores[store].dismiss(cx, log_start);
+        for member in 0..self.streams.len() {
+            if self.streams[member].store() == Some(store) {
+                self.streams[member].leave_tenure();
+                self.send_batches(cx, view, member);
+            }
+        }
+        self.review_cell(cx);
+        self.appoint_keepers(cx, view);
+    }
+
+    pub(super) fn store_kept_by(&self, member: usize) -> Option<usize> {
+        let keeper = self.streams[member].member;
+        self.stores.iter().position(|store| store.keeping.as_ref().is_some_and(|it| it.keeper == keeper))
+    }
+
+    pub(super) fn store_in(&self, member: usize, tenure: Tenure) -> Option<usize> {
+        let is_current =
+            |&store: &usize| self.stores[store].keeping.as_ref().is_some_and(|it| it.tenure == tenure);
+        self.streams[member].store().filter(is_current)
+    }
+
+    /// Offers a member its store's tenure, once it has been sent all the epochs before its first slice.
+    pub(super) fn offer_store(&mut self, cx: &mut Context, member: usize) {
+        let (stream, first) = (&mut self.streams[member], self.first.unwrap_or_default());
+        let Some((store, share)) = &mut stream.share else { return };
+        let Some(keeping) = self.stores[*store].keeping.as_mut().filter(|it| it.is_ready) else { return };
+        if let Share::Waiting = share
+            && let Some(seat) = keeping.seat_of(member)
+        {
+            *share = Share::Seated { seat, from: keeping.next.max(first) };
+        }
+        if let Share::Seated { seat, from } = *share
+            && stream.next.max(first) >= from
+        {
+            cx.send(stream.member, ToLogServer::Offer { tenure: keeping.tenure, seat, from });
+            *share = if cx.planted(Bug::CountWithoutBookmark) {
+                Share::Joined(from)
+            } else {
+                Share::Offered(from)
+            };
+        }
+    }
+
+    pub(super) fn note_bookmark(&mut self, cx: &Context, member: usize, tenure: Tenure, epoch: Epoch) {
+        let Some(store) = self.store_in(member, tenure) else { return };
+        let roster = self.stores[store].keeping.iter_mut().flat_map(|keeping| &mut keeping.roster);
+        roster.filter(|(seated, _)| *seated == member).for_each(|(_, known)| *known = epoch.max(*known));
+        if let Some((_, share)) = &mut self.streams[member].share
+            && let Share::Offered(from) = *share
+        {
+            *share = Share::Joined(from);
+            self.review_cell(cx);
+        }
+    }
+
+    pub(super) fn send_packs(&mut self, cx: &mut Context, view: &View, store: usize) {
+        let (Some(first), Some(progress)) = (self.first, self.progress()) else { return };
+        let Some(keeping) = &mut self.stores[store].keeping else { return };
+        keeping.is_put_off = false;
+        while keeping.has_room(cx) {
+            let epoch = keeping.next.max(first);
+            let Some(slot) = self.slots.get((epoch.0 - first.0) as usize).filter(|slot| slot.missing == 0)
+            else {
+                return;
+            };
+            if !cx.may_copy() {
+                keeping.is_put_off = true;
+                return;
+            }
+            let (key, are_same) = ((ViewTag::of(view), epoch), slot.is_same_for_all(view.k));
+            let owners = &keeping.roster[..if are_same { 1 } else { keeping.roster.len() }];
+            let mut slices = Vec::with_capacity(owners.len() * (slot.batch_bytes(view.k) + size_of::<u32>()));
+            for &(member, _) in owners {
+                let owner = (!are_same).then_some(self.streams[member].member);
+                layout::add_slice(&mut slices, cx.settings.disk_salt, key, owner, |slices| {
+                    slot.add_batch(slices, member, view.k)
+                });
+            }
+            cx.note_copied(slices.len());
+            let roster = keeping.roster.iter().map(|&(member, bookmarked)| {
+                // Its bookmark may take that in, though it is not counted. So it must hold it before it has caught up.
+                self.streams[member].sent = self.streams[member].sent.max(epoch);
+                (self.streams[member].member, bookmarked)
+            });
+            let (roster, slices) = (roster.collect(), Arc::new(ByteBuf::from(slices)));
+            let is_short_of_room = self.quorum.cluster.shortage.is_some();
+            keeping.send(cx, Pack { epoch, progress, roster, slices, are_same, is_short_of_room });
+        }
+    }
+
+    pub(super) fn note_kept(&mut self, cx: &mut Context, view: &View, store: usize, epoch: Option<Epoch>) {
+        let Some(keeping) = &mut self.stores[store].keeping else { return };
+        let (was, old_start) = (keeping.confirmed, keeping.confirmed_start);
+        keeping.confirm(cx.now, epoch);
+        let (confirmed, took, is_trimmed) =
+            (keeping.confirmed, keeping.took, keeping.confirmed_start > old_start);
+        let sharers = keeping.roster.len().max(1) as u64;
+        for (seat, &(member, _)) in (0..).zip(&keeping.roster) {
+            let turns = |epoch: Epoch| (epoch.0 + seat * FOLLOW_EVERY / sharers) / FOLLOW_EVERY;
+            let stream = &mut self.streams[member];
+            // The hub's own log sets the pace of its checkpoints.
+            let is_awaited = is_trimmed && (stream.member == cx.me || stream.needs.is_some())
+                || stream.needs.is_some_and(|needs| stream.followed.next() < needs);
+            if is_awaited || turns(confirmed) > turns(was) {
+                stream.tell_to_follow(cx, confirmed, took);
+            }
+        }
+        if was > Epoch(0) && confirmed.0 / FOLLOW_EVERY > was.0 / FOLLOW_EVERY {
+            self.stores[store].forgive();
+        }
+        self.has_uncounted = true;
+        self.send_packs(cx, view, store);
+        for member in 0..self.streams.len() {
+            if self.streams[member].store() == Some(store) {
+                self.send_batches(cx, view, member);
+            }
+        }
+        self.retire();
+    }
+
+    /// Counts the members whose packs are marked, as soon as each has been heard.
+    pub(super) fn count_sharers(&mut self, cx: &mut Context, view: &View) {
+        if !std::mem::take(&mut self.has_uncounted) {
+            return;
+        }
+        for member in 0..self.streams.len() {
+            let stream = &self.streams[member];
+            let Some(keeping) = stream.store().and_then(|store| self.stores[store].keeping.as_ref()) else {
+                continue;
+            };
+            let packed = stream.unacknowledged.iter().filter(|sent| sent.is_packed);
+            let marked = packed.take_while(|sent| sent.epoch <= keeping.confirmed);
+            let heard = marked.clone().take_while(|sent| stream.is_heard(cx, sent.at));
+            let epochs: SmallVec<[Epoch; 2]> = heard.map(|sent| sent.epoch).collect();
+            if marked.count() > epochs.len() {
+                self.has_uncounted = true;
+                self.streams[member].ping(cx);
+            }
+            if !epochs.is_empty() {
+                self.count(cx, view, member, &epochs);
+            }
+        }
+    }
+
+    /// Replaces the keepers that have failed. And when packs have paused, or are slow, members hear of the last ones.
+    /// Returns whether to check again.
+    pub(super) fn check_stores(&mut self, cx: &mut Context, view: &View) -> bool {
+        let mut is_unsettled = false;
+        for store in 0..self.stores.len() {
+            if self.stores[store].keeping.as_ref().is_some_and(|keeping| keeping.has_failed(cx)) {
+                self.dismiss_keeper(cx, view, store);
+            }
+            let mut sharers = self.streams.iter_mut().filter(|stream| stream.store() == Some(store));
+            let Some(keeping) = &mut self.stores[store].keeping else {
+                is_unsettled |= sharers.any(|stream| stream.is_answering());
+                continue;
+            };
+            let is_still =
+                std::mem::replace(&mut keeping.confirmed_at_check, keeping.confirmed) == keeping.confirmed;
+            if is_still {
+                sharers.for_each(|stream| stream.tell_to_follow(cx, keeping.confirmed, keeping.took));
+            }
+            is_unsettled |= !is_still || keeping.owes();
+        }
+        if self.stores.iter().any(|store| store.keeping.is_none()) && is_unsettled {
+            self.appoint_keepers(cx, view);
+        }
+        is_unsettled
+    }
+
+    /// How long the slowest store takes over a pack.
+    pub(super) fn slowest_pack(&self, now: Time) -> Duration {
+        self.stores
+            .iter()
+            .filter_map(|store| Some(store.keeping.as_ref()?.latest(now)))
+            .max()
+            .unwrap_or_default()
+    }
+}
+
+impl MemberStream {
+    /// Makes sure that the member will be heard after the last epoch that was dealt to it.
+    pub fn ping(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.pinged_before, self.next) < self.next && self.member != cx.me {
+            cx.send_if(!cx.outbox.pace.is_in_step(), self.member, ToLogServer::Ping);
+        }
+    }
+
+    fn is_heard(&self, cx: &Context, since: Time) -> bool {
+        let is_heard = || cx.outbox.peers.heard_at(self.member) > since && !self.is_deaf;
+        self.member == cx.me || is_heard() || cx.planted(Bug::CountUnheardSharer)
+    }
+
+    fn tell_to_follow(&mut self, cx: &mut Context, marked: Epoch, took: Duration) {
+        let has_offer = matches!(self.share, Some((_, Share::Offered(_) | Share::Joined(_))));
+        if has_offer && std::mem::replace(&mut self.followed, marked) < marked {
+            cx.send(
+                self.member,
+                ToLogServer::Follow { took_us: took.as_micros().try_into().unwrap_or(u32::MAX) },
+            );
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! A keeper's files: which segment to write next, and which files to use again or remove.
+//!
+//! Invariant: it writes only to files of its own tenure. It removes another's only if that keeper counts no more, and the
+//! log needs nothing in it.
+
+use super::layout::{HEAD_BYTES, PackHead};
+use crate::context::Context;
+use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, Tenure};
+use crate::types::recovery_point::History;
+use crate::types::{Epoch, Rare};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A segment is as long as the members' own together, up to so many of those.
+const LONGEST_IN_MEMBERS: u64 = 4;
+
+/// Overwriting a file is much quicker than growing one, so segments are allocated ahead and used again.
+pub(super) struct OwnSegments {
+    tenure: Tenure,
+    open: KeptSegment,
+    pub offset: u64,
+    /// Oldest first, each with its last epoch.
+    full: VecDeque<(KeptSegment, Epoch)>,
+    free: VecDeque<KeptSegment>,
+    count: u32,
+}
+
+#[derive(Clone, Copy)]
+struct KeptSegment {
+    segment: u32,
+    len: u64,
+}
+
+/// The files of earlier keepers.
+#[derive(Default)]
+pub(super) struct Leftovers {
+    tenures: BTreeMap<Tenure, Leftover>,
+    unread: Vec<(Tenure, u32)>,
+    reading: Option<(OpId, Tenure, u32)>,
+}
+
+#[derive(Default)]
+struct Leftover {
+    /// If it is of this view: it was sent nothing from this epoch on.
+    end: Option<Epoch>,
+    /// By their first epochs. Each ends before the next begins.
+    segments: BTreeMap<Epoch, u32>,
+    /// Unused, or their first heads are damaged.
+    unplaced: Vec<u32>,
+}
+
+impl OwnSegments {
+    /// The first is short, so that it is soon ready.
+    pub fn new(cx: &mut Context, tenure: Tenure) -> OwnSegments {
+        let open = KeptSegment { segment: 0, len: cx.settings.limits.segment_bytes };
+        let segments =
+            OwnSegments { tenure, open, offset: 0, full: VecDeque::new(), free: VecDeque::new(), count: 1 };
+        cx.disk(segments.file(), Op::Allocate { len: open.len });
+        segments
+    }
+
+    pub fn segment(&self) -> u32 {
+        self.open.segment
+    }
+
+    pub fn file(&self) -> File {
+        File::Kept(StoreFile::Segment(self.tenure, self.open.segment))
+    }
+
+    /// A pack that no segment has room for makes an empty one grow.
+    pub fn takes(&self, len: u64) -> bool {
+        self.offset == 0 || self.offset + len <= self.open.len
+    }
+
+    pub fn append(&mut self, len: u64) {
+        self.offset += len;
+        self.open.len = self.open.len.max(self.offset);
+    }
+
+    /// The open one ends with that epoch. A write to the next waits until that is allocated.
+    pub fn move_on(&mut self, cx: &mut Context, last: Epoch, members: usize) {
+        let next = self.free.pop_front().unwrap_or_else(|| self.allocate(cx, members));
+        self.full.push_back((std::mem::replace(&mut self.open, next), last));
+        self.offset = 0;
+    }
+
+    /// Call it after a write, so that the write does not wait for it.
+    pub fn prepare(&mut self, cx: &mut Context, members: usize) {
+        if self.free.is_empty() && self.offset > self.open.len / 8 {
+            let next = self.allocate(cx, members);
+            self.free.push_back(next);
+        }
+    }
+
+    pub fn trim(&mut self, log_start: Epoch) {
+        while let Some((file, _)) = self.full.pop_front_if(|(_, last)| *last < log_start) {
+            self.free.push_back(file);
+        }
+    }
+
+    /// A free one that has grown, or that the log is unlikely to fill again soon.
+    pub fn take_surplus(&mut self, cx: &Context, is_short_of_room: bool) -> Option<StoreFile> {
+        let spare = if is_short_of_room { 1 } else { (self.full.len() / 2).max(2) };
+        let longest = 2 * LONGEST_IN_MEMBERS * cx.settings.limits.segment_bytes;
+        let oversized = self.free.iter().position(|file| file.len > longest);
+        let file = self.free.remove(oversized.or((self.free.len() > spare).then_some(0))?)?;
+        Some(StoreFile::Segment(self.tenure, file.segment))
+    }
+
+    fn allocate(&mut self, cx: &mut Context, members: usize) -> KeptSegment {
+        let len = cx.settings.limits.segment_bytes * (members as u64 / 4).clamp(1, LONGEST_IN_MEMBERS);
+        let segment = self.count;
+        self.count += 1;
+        cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Allocate { len });
+        KeptSegment { segment, len }
+    }
+}
+
+impl Leftovers {
+    /// Any other tenure of this view is another hub's.
+    pub fn new(
+        cx: &mut Context,
+        own: Tenure,
+        dismissed: &[(Tenure, Epoch)],
+        contents: StoreContents,
+    ) -> Leftovers {
+        let mut leftovers = Leftovers::default();
+        let all =
+            contents.marks.iter().map(|(tenure, _)| tenure).chain(contents.segments.iter().map(|it| &it.0));
+        for &tenure in all {
+            let end = dismissed.iter().find(|(other, _)| *other == tenure).map(|&(_, end)| end);
+            if tenure.view < own.view || end.is_some() {
+                leftovers.tenures.insert(tenure, Leftover { end, ..Leftover::default() });
+            }
+        }
+        leftovers.unread = contents.segments;
+        leftovers.unread.retain(|(tenure, _)| leftovers.tenures.contains_key(tenure));
+        leftovers.read_next(cx);
+        leftovers
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, bytes: &[u8]) {
+        let Some((_, tenure, segment)) = self.reading.take_if(|(reading, ..)| *reading == op) else { return };
+        let leftover = self.tenures.entry(tenure).or_default();
+        match PackHead::read(cx.settings.disk_salt, tenure, segment, 0, bytes) {
+            Some((head, _)) => leftover.unplaced.extend(leftover.segments.insert(head.place.epoch, segment)),
+            None => leftover.unplaced.push(segment),
+        }
+        self.read_next(cx);
+    }
+
+    fn read_next(&mut self, cx: &mut Context) {
+        self.reading = self.unread.pop().map(|(tenure, segment)| {
+            let (file, ranges) = (StoreFile::Segment(tenure, segment), vec![(0, HEAD_BYTES as u32)]);
+            (cx.disk(File::StoreReads, Op::ReadStore { file, ranges }), tenure, segment)
+        });
+    }
+
+    /// A file of which a log with this history and start needs nothing.
+    pub fn take_dead(&mut self, cx: &mut Context, history: &History, log_start: Epoch) -> Option<StoreFile> {
+        if self.reading.is_some() {
+            return None;
+        }
+        let dead = self.tenures.iter_mut().find_map(|(&tenure, leftover)| {
+            let is_all_dead = match leftover.end {
+                Some(end) => end <= log_start,
+                None => history.spans(log_start).all(|(span, _)| span.tag.view != tenure.view),
+            };
+            let is_oldest_dead = leftover.segments.keys().nth(1).is_some_and(|&next| next <= log_start);
+            let oldest = (is_all_dead || is_oldest_dead).then(|| leftover.segments.pop_first()).flatten();
+            match oldest.map(|(_, segment)| segment).or_else(|| leftover.unplaced.pop_if(|_| is_all_dead)) {
+                Some(segment) => Some(StoreFile::Segment(tenure, segment)),
+                // A member takes missing marks of the newest view for a lost store.
+                None => (is_all_dead && leftover.end.is_none()).then_some(StoreFile::Marks(tenure)),
+            }
+        })?;
+        if let StoreFile::Marks(tenure) = dead {
+            self.tenures.remove(&tenure);
+        }
+        cx.reached(Rare::KeeperRemovesOldFile);
+        Some(dead)
+    }
+}

@@ -1,0 +1,188 @@
+//! The member that writes a store, for one tenure.
+//!
+//! Invariant: it frees only what a mark of its own says is trimmed, and only if no seal came before that mark. So a member
+//! that has sealed the store can explain whatever it then finds missing.
+
+use super::files::{Leftovers, OwnSegments};
+use super::layout::{
+    LISTED_IN_HEAD, LISTED_IN_MARK, LONGEST_ROSTER, PackEntry, PackHead, PackPlace, Slices, StoreMark,
+};
+use crate::context::Context;
+use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, Tenure, YES};
+use crate::types::messages::{Pack, ToFanout};
+use crate::types::recovery_point::{History, Progress, RecoveryPoint};
+use crate::types::{Epoch, NodeId, Rare, Time, ViewId};
+use serde_bytes::ByteBuf;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub(in crate::log) struct Keeper {
+    pub tenure: Tenure,
+    hub: NodeId,
+    history: History,
+    stage: KeeperStage,
+    queue: VecDeque<Pack>,
+    /// The last packs, oldest first.
+    recent: VecDeque<PackEntry>,
+    progress: Progress,
+    is_short_of_room: bool,
+    /// With when it began.
+    writing: Option<(OpId, Time)>,
+    /// As of the last mark that met no seal.
+    log_start: Option<Epoch>,
+    /// Removing a file can hold up the whole disk while its blocks are discarded, so they go one at a time.
+    removing: Option<OpId>,
+}
+
+enum KeeperStage {
+    Surveying(OpId, Vec<(Tenure, Epoch)>),
+    Writing(OwnSegments, Leftovers),
+    Resigned,
+}
+
+impl Keeper {
+    /// `point` has opened the tenure's view.
+    pub fn new(
+        cx: &mut Context,
+        hub: NodeId,
+        tenure: Tenure,
+        dismissed: Vec<(Tenure, Epoch)>,
+        point: &RecoveryPoint,
+    ) -> Keeper {
+        let survey = cx.disk(File::Store, Op::Survey { seals_before: ViewId(0), lists_segments: true });
+        Keeper {
+            tenure,
+            hub,
+            history: point.history.clone(),
+            stage: KeeperStage::Surveying(survey, dismissed),
+            queue: VecDeque::new(),
+            recent: VecDeque::new(),
+            progress: point.progress(),
+            is_short_of_room: false,
+            writing: None,
+            log_start: None,
+            removing: None,
+        }
+    }
+
+    /// With when it began.
+    pub fn write_under_way(&self) -> Option<(OpId, Time)> {
+        self.writing
+    }
+
+    /// The hub sends only a window of them, in order. Returns false if this one is unsound.
+    pub fn push(&mut self, pack: Pack) -> bool {
+        let last = self.queue.back().map(|it| it.epoch).or(self.recent.back().map(|it| it.place.epoch));
+        let is_sound = Some(pack.epoch) > last
+            && (1..=LONGEST_ROSTER).contains(&pack.roster.len())
+            && (pack.are_same || pack.slices.len().is_multiple_of(pack.roster.len()));
+        self.queue.extend(is_sound.then_some(pack));
+        is_sound
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
+        match &mut self.stage {
+            KeeperStage::Surveying(survey, dismissed) if *survey == op => {
+                let contents = StoreContents::decode(data);
+                if contents.sealed_before > self.tenure.view {
+                    return self.resign(cx);
+                }
+                let leftovers = Leftovers::new(cx, self.tenure, dismissed, contents);
+                let segments = OwnSegments::new(cx, self.tenure);
+                let file = segments.file();
+                self.stage = KeeperStage::Writing(segments, leftovers);
+                self.keep(cx, file, 0, Vec::new());
+            }
+            KeeperStage::Writing(segments, _) if self.writing.is_some_and(|(writing, _)| writing == op) => {
+                self.writing = None;
+                if data != [YES] {
+                    return self.resign(cx);
+                }
+                segments.trim(self.progress.log_start);
+                self.log_start = Some(self.progress.log_start);
+                cx.send_now(
+                    self.hub,
+                    ToFanout::Kept(self.tenure, self.recent.back().map(|it| it.place.epoch)),
+                );
+            }
+            KeeperStage::Writing(_, leftovers) => {
+                leftovers.disk_done(cx, op, data);
+                self.removing.take_if(|removing| *removing == op);
+            }
+            KeeperStage::Surveying(..) | KeeperStage::Resigned => {}
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        if self.writing.is_none() && !self.queue.is_empty() {
+            self.write(cx);
+        }
+        if let (KeeperStage::Writing(segments, leftovers), Some(log_start), None) =
+            (&mut self.stage, self.log_start, self.removing)
+        {
+            let dead = leftovers.take_dead(cx, &self.history, log_start);
+            let dead = dead.or_else(|| segments.take_surplus(cx, self.is_short_of_room));
+            self.removing = dead.map(|file| cx.disk(File::Kept(file), Op::Remove));
+        }
+    }
+
+    /// As many of the waiting packs as fit in one segment.
+    fn write(&mut self, cx: &mut Context) {
+        let KeeperStage::Writing(segments, _) = &mut self.stage else { return };
+        let (mut parts, mut offset, mut members) = (Vec::new(), segments.offset, 0);
+        while let Some(pack) = self.queue.front() {
+            let count = if pack.are_same { 1 } else { pack.roster.len() };
+            let (mut progress, len) = (self.progress, (pack.slices.len() / count) as u32);
+            progress.merge(pack.progress);
+            members = pack.roster.len();
+            let page = (segments.offset / ALIGN as u64) as u32;
+            let head = PackHead {
+                tenure: self.tenure,
+                tag: self.history.tag(),
+                progress,
+                place: PackPlace { epoch: pack.epoch, segment: segments.segment(), page },
+                slices: Slices { members: members as u16, are_same: pack.are_same, len },
+                roster: pack.roster.clone(),
+                earlier: self.recent.iter().copied().collect(),
+            };
+            let (head, entry) = head.encode(cx.settings.disk_salt);
+            match self.recent.back() {
+                _ if segments.takes(entry.len()) => {}
+                Some(last) if parts.is_empty() => {
+                    segments.move_on(cx, last.place.epoch, members);
+                    offset = 0;
+                    continue;
+                }
+                _ => break,
+            }
+            segments.append(entry.len());
+            let padding = vec![0; entry.len() as usize - head.len() - pack.slices.len()];
+            let [head, padding] = [head, padding].map(|bytes| Arc::new(ByteBuf::from(bytes)));
+            parts.extend([head, pack.slices.clone(), padding]);
+            (self.progress, self.is_short_of_room) = (progress, pack.is_short_of_room);
+            self.queue.pop_front();
+            self.recent.drain(..self.recent.len().saturating_sub(LISTED_IN_HEAD - 1));
+            self.recent.push_back(entry);
+        }
+        let file = segments.file();
+        cx.reached(Rare::PackKept);
+        self.keep(cx, file, offset, parts);
+        if let KeeperStage::Writing(segments, _) = &mut self.stage {
+            segments.prepare(cx, members);
+        }
+    }
+
+    fn keep(&mut self, cx: &mut Context, file: File, offset: u64, parts: Vec<Arc<ByteBuf>>) {
+        let newest = self.recent.range(self.recent.len().saturating_sub(LISTED_IN_MARK)..).copied().collect();
+        let mark =
+            StoreMark { tenure: self.tenure, tag: self.history.tag(), progress: self.progress, newest };
+        let mark = mark.encode(cx.settings.disk_salt);
+        self.writing = Some((cx.disk(file, Op::Keep { offset, parts, mark }), cx.now));
+    }
+
+    fn resign(&mut self, cx: &mut Context) {
+        cx.reached(Rare::KeeperResigns);
+        cx.send_now(self.hub, ToFanout::Resigned(self.tenure));
+        self.stage = KeeperStage::Resigned;
+    }
+}

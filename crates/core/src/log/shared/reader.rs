@@ -1,0 +1,310 @@
+//! A member's side of its store: its bookmarks, and the *passes* in which it reads what keepers have written for it.
+//!
+//! Invariant: a bookmark is closed only by a pass that began after the hub could last count it: after the member's seal,
+//! or after the offer of another tenure.
+//!
+//! Invariant: the bookmark of a store that is not as it should be stays as it is, until the member has caught up. So each
+//! start finds that again, and the right store can still be put in its place.
+
+use super::layout::{Bookmark, Bookmarks, MOST_BOOKMARKS, StoreMark};
+use super::walk::Walk;
+use crate::context::Context;
+use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, Tenure};
+use crate::types::planted::Bug;
+use crate::types::recovery_point::{ENDLESS, History, LogPosition, Progress, Span, ViewTag, before};
+use crate::types::{Epoch, Rare, ViewId};
+
+#[derive(Default)]
+pub(in crate::log) struct StoreReader {
+    followed: Vec<Followed>,
+    serial: u64,
+    /// The member has sealed all before it.
+    view: ViewId,
+    /// Whether the tenure's marks have been found in this member's own store.
+    offer: Option<(Offer, bool)>,
+    is_due: bool,
+    pass: Option<Pass>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::log) struct Offer {
+    pub tenure: Tenure,
+    pub seat: u16,
+    pub quorum: u16,
+    pub from: Epoch,
+}
+
+struct Followed {
+    bookmark: Bookmark,
+    /// This process has listed all before it. `None` until its first pass.
+    next: Option<Epoch>,
+    harm: Option<Harm>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Harm {
+    /// The store lacks the tenure, or packs that the bookmark has seen.
+    StoreLacks,
+    /// The store has seen the bookmark further on, so the directory was put back.
+    BookmarkIsOld,
+}
+
+struct Pass {
+    /// As they were when it began.
+    view: ViewId,
+    offer: Option<Offer>,
+    survey: Option<OpId>,
+    /// The next bookmark to look at, or the one that is walked.
+    at: usize,
+    walk: Option<Walk>,
+    news: StoreNews,
+}
+
+/// What a pass has found.
+#[derive(Default)]
+pub(in crate::log) struct StoreNews {
+    /// Of every tenure. Any keeper may have removed what its mark says is trimmed.
+    pub marks: Vec<StoreMark>,
+    pub slices: Vec<FoundSlice>,
+    /// The newest of each bookmark, with its quorum.
+    pub held: Vec<((ViewTag, Epoch), u16)>,
+    /// For each walk that could not go back far enough, a batch that may be missing.
+    pub unreached: Vec<(ViewTag, Epoch)>,
+    pub has_found_harm: bool,
+}
+
+pub(in crate::log) struct FoundSlice {
+    pub key: (ViewTag, Epoch),
+    pub file: StoreFile,
+    pub offset: u64,
+    pub len: u32,
+    /// Its share of the pack.
+    pub weight: u32,
+    /// It was written before this process started.
+    pub is_old: bool,
+}
+
+impl StoreReader {
+    pub fn new(Bookmarks { serial, all }: Bookmarks) -> StoreReader {
+        let followed =
+            Vec::from_iter(all.into_iter().map(|bookmark| Followed { bookmark, next: None, harm: None }));
+        StoreReader { is_due: !followed.is_empty(), followed, serial, ..StoreReader::default() }
+    }
+
+    /// Whether it has listed what the store had at the start.
+    pub fn is_loaded(&self) -> bool {
+        self.followed.iter().all(|it| it.next.is_some())
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_due || self.pass.is_some()
+    }
+
+    pub fn awaited(&self) -> Option<OpId> {
+        let pass = self.pass.as_ref()?;
+        pass.survey.or_else(|| pass.walk.as_ref()?.awaited())
+    }
+
+    pub fn has_bookmark_of(&self, tenure: Tenure) -> bool {
+        self.followed.iter().any(|it| it.bookmark.tenure == tenure)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.followed.len() < MOST_BOOKMARKS
+    }
+
+    /// If the store is not as it should be: nothing is known of what that has cost in this view.
+    pub fn harmed(&self) -> Option<LogPosition> {
+        let harmed = self.followed.iter().filter(|it| it.harm.is_some());
+        harmed.map(|it| it.bookmark.tenure.view).max().map(|view| LogPosition { view, epoch: ENDLESS })
+    }
+
+    /// Brings the directory's copy up to date.
+    pub fn save(&mut self, saved: &mut Bookmarks) {
+        if !self.followed.iter().map(|it| &it.bookmark).eq(&saved.all) {
+            self.serial += 1;
+            *saved =
+                Bookmarks { serial: self.serial, all: self.followed.iter().map(|it| it.bookmark).collect() };
+        }
+    }
+
+    pub fn enter(&mut self, view: ViewId) {
+        (self.view, self.offer) = (view, None);
+        self.follow();
+    }
+
+    /// Asks for another pass.
+    pub fn follow(&mut self) {
+        self.is_due |= !self.followed.is_empty() || self.offer.is_some();
+    }
+
+    pub fn follow_anyway(&mut self) {
+        self.is_due = true;
+    }
+
+    pub fn set_offer(&mut self, offer: Option<Offer>) {
+        self.offer = offer.map(|offer| (offer, false));
+        self.follow();
+    }
+
+    /// An offer that a pass has confirmed.
+    pub fn offer(&self) -> Option<Offer> {
+        self.offer.and_then(|(offer, is_confirmed)| is_confirmed.then_some(offer))
+    }
+
+    /// The bookmark by which it takes part in that tenure.
+    pub fn open_bookmark(&self, tenure: Tenure) -> Option<Bookmark> {
+        let sound = self.followed.iter().filter(|it| it.harm.is_none()).map(|it| it.bookmark);
+        sound.into_iter().find(|bookmark| bookmark.tenure == tenure && bookmark.is_open)
+    }
+
+    /// Only between passes, and if there is [room](StoreReader::has_room).
+    pub fn add_bookmark(&mut self, cx: &Context, Offer { tenure, seat, quorum, from }: Offer) {
+        let from = if cx.planted(Bug::ListBeforeBookmark) { Epoch(0) } else { from };
+        let bookmark = Bookmark { tenure, seat, quorum, from, newest: None, is_open: true };
+        self.followed.push(Followed { bookmark, next: Some(from), harm: None });
+    }
+
+    /// The member holds all that it needs, with whatever the store has lost.
+    pub fn note_mended(&mut self) {
+        if self.pass.is_none() {
+            for followed in self.followed.iter_mut().filter(|it| it.harm.is_some()) {
+                let is_gone = followed.harm.take() == Some(Harm::StoreLacks);
+                followed.bookmark.is_open = false;
+                followed.bookmark.newest.take_if(|_| is_gone);
+            }
+        }
+    }
+
+    /// Drops the bookmarks of which the log needs nothing. `log_start` must be on the disk.
+    pub fn prune(&mut self, history: &History, log_start: Epoch) {
+        let is_needed = |Bookmark { tenure, from, newest, is_open, .. }: Bookmark| {
+            let last = if is_open { Some(ENDLESS) } else { newest.map(|place| place.epoch) };
+            let overlaps = |span: Span| from <= span.last && Some(span.first) <= last;
+            tenure.view > history.tag().view
+                || history.spans(log_start).any(|(of, span)| of.tag.view == tenure.view && overlaps(span))
+        };
+        if self.pass.is_none() {
+            self.followed.retain(|it| is_needed(it.bookmark));
+        }
+    }
+
+    /// Begins a pass, if one is due and none is under way. Returns whether it has. Without a store, call
+    /// [`StoreReader::go_on`] next.
+    pub fn begin(&mut self, cx: &mut Context) -> bool {
+        if self.pass.is_some() || !std::mem::take(&mut self.is_due) {
+            return false;
+        }
+        let seals_before = if cx.planted(Bug::LeaveStoreUnsealed) { ViewId(0) } else { self.view };
+        let survey =
+            cx.store.map(|_| cx.disk(File::Store, Op::Survey { seals_before, lists_segments: false }));
+        let (view, offer) = (self.view, self.offer.map(|(offer, _)| offer));
+        self.pass = Some(Pass { view, offer, survey, at: 0, walk: None, news: StoreNews::default() });
+        true
+    }
+
+    pub fn disk_done(&mut self, cx: &Context, op: OpId, data: &[u8]) {
+        let Some(pass) = &mut self.pass else { return };
+        if pass.survey.take_if(|survey| *survey == op).is_some() {
+            let files = StoreContents::decode(data).marks;
+            let marks =
+                files.iter().filter_map(|(of, file)| StoreMark::read(cx.settings.disk_salt, *of, file));
+            pass.news.marks = marks.collect();
+        } else if let Some(walk) = pass.walk.as_mut().filter(|walk| walk.awaited() == Some(op)) {
+            walk.take_head(cx, data);
+        }
+    }
+
+    /// Returns the news as the pass ends. `progress` is what the member knows already.
+    pub fn go_on(&mut self, cx: &mut Context, progress: Progress) -> Option<StoreNews> {
+        if self.awaited().is_some() {
+            return None;
+        }
+        let pass = self.pass.as_mut()?;
+        while let Some(followed) = self.followed.get_mut(pass.at) {
+            let walk = pass.walk.get_or_insert_with(|| followed.walk(&pass.news.marks, progress));
+            if cx.store.is_some() && walk.read_next(cx) {
+                return None;
+            }
+            let Bookmark { tenure, .. } = followed.bookmark;
+            let is_over = tenure.view < pass.view || pass.offer.is_some_and(|offer| offer.tenure != tenure);
+            followed.finish(cx, pass.walk.take()?, is_over, &mut pass.news);
+            pass.at += 1;
+        }
+        let Pass { offer, news, .. } = self.pass.take()?;
+        if let Some((current, is_confirmed)) =
+            self.offer.as_mut().filter(|(current, _)| Some(*current) == offer)
+        {
+            *is_confirmed = news.marks.iter().any(|mark| mark.tenure == current.tenure);
+        }
+        Some(news)
+    }
+}
+
+impl Followed {
+    fn walk(&self, marks: &[StoreMark], mut progress: Progress) -> Walk {
+        let Bookmark { tenure, from, newest, is_open, .. } = self.bookmark;
+        let mark = marks.iter().find(|mark| mark.tenure == tenure);
+        mark.into_iter().for_each(|mark| progress.merge(mark.progress));
+        let log_start = if tenure.view <= progress.view { progress.log_start } else { Epoch(0) };
+        let last = if is_open && self.harm.is_none() { ENDLESS } else { self.bookmark.reached() };
+        let wanted = Span { first: self.next.unwrap_or(from).max(log_start), last };
+        Walk::new(tenure, wanted, mark, newest, is_open && self.next.is_none())
+    }
+
+    fn finish(&mut self, cx: &mut Context, mut walk: Walk, is_over: bool, news: &mut StoreNews) {
+        if let Some(harm) = self.find_harm(cx, &walk, &news.marks).filter(|_| self.harm.is_none()) {
+            cx.reached(Rare::StoreIsNotAsBookmarked);
+            (self.harm, news.has_found_harm) = (Some(harm), true);
+            walk.entries.split_off(&self.bookmark.reached().next());
+        }
+        let Bookmark { tenure, seat, quorum, from, .. } = self.bookmark;
+        let is_old = self.next.is_none();
+        if let Some(tag) = walk.tag {
+            news.slices.extend(walk.entries.iter().filter_map(|(&epoch, entry)| {
+                let (file, len) = (StoreFile::Segment(tenure, entry.place.segment), entry.slices.len);
+                let share = entry.len() / u64::from(entry.slices.members.max(1));
+                let weight = len.max(share.try_into().unwrap_or(u32::MAX));
+                Some(FoundSlice {
+                    key: (tag, epoch),
+                    file,
+                    offset: entry.slice_of(seat)?,
+                    len,
+                    weight,
+                    is_old,
+                })
+            }));
+            news.held.extend(walk.entries.keys().next_back().map(|&epoch| ((tag, epoch), quorum)));
+            // At a start, what is missing shows in what the member lacks.
+            let oldest = walk.entries.keys().next().filter(|_| !walk.is_complete && !is_old);
+            news.unreached.extend(oldest.map(|&oldest| (tag, before(oldest))));
+        }
+        let newest = walk.entries.values().next_back().map(|entry| entry.place);
+        self.bookmark.newest = self.bookmark.newest.max(newest);
+        self.next = Some(self.bookmark.reached().next().max(from));
+        if is_over && self.harm.is_none() && !cx.planted(Bug::LeaveBookmarksOpen) {
+            self.bookmark.is_open = false;
+        }
+    }
+
+    fn find_harm(&self, cx: &Context, walk: &Walk, marks: &[StoreMark]) -> Option<Harm> {
+        let Bookmark { tenure, seat, newest, is_open, .. } = self.bookmark;
+        let stamp = walk.roster.as_ref().and_then(|roster| roster.get(usize::from(seat)));
+        let is_first_look = is_open && self.next.is_none() && !cx.planted(Bug::TrustOldBookmark);
+        if is_first_look && stamp.is_some_and(|&(_, stamp)| stamp > self.bookmark.reached()) {
+            return Some(Harm::BookmarkIsOld);
+        }
+        // A keeper of a later view removes a tenure's files once the log needs none of them.
+        if marks.iter().any(|mark| mark.tenure.view > tenure.view) || cx.planted(Bug::TrustAnyStore) {
+            return None;
+        }
+        let lacks = match marks.iter().find(|mark| mark.tenure == tenure) {
+            None => is_open || newest.is_some(),
+            Some(mark) => {
+                let is_unmarked = newest.is_some_and(|place| Some(place.epoch) > mark.last());
+                is_unmarked && self.next.is_none() && walk.lacks(self.bookmark.reached())
+            }
+        };
+        lacks.then_some(Harm::StoreLacks)
+    }
+}

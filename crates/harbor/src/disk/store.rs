@@ -1,0 +1,330 @@
+//! A store: the directory in which one of the members that share a disk writes the log for all. It belongs to no node.
+//!
+//! ```text
+//! store.toml     whose it is
+//! segments/      VIEW-TENURE-NUMBER
+//! marks/         VIEW-TENURE
+//! seals/         an empty file, named for the view before which all are sealed
+//! ```
+//!
+//! Every operation goes by the path, so a keeper counts only what the next start would find there.
+
+use super::directory::sync_parents;
+use super::file::{Aligned, Handle, SyncedLayout, open_direct, with_descriptor};
+use super::owner;
+use crate::config::{Config, NodeConfig};
+use crate::error::{Error, Result};
+use crate::os::{
+    Mounts, Syncs, count_system_call, is_file_or_draft, kernel_name, may_be_on_ext4, sync_all, write_private,
+};
+use harbor_core::ViewId;
+use harbor_core::disk::{ALIGN, Op, SharedBytes, StoreContents, StoreFile, StoreId, Tenure, YES};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, Mode, OFlags, fadvise};
+use siphasher::sip::SipHasher13;
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::io::{self, ErrorKind};
+use std::num::NonZero;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+const IDENTITY: &str = "store.toml";
+const SEGMENTS: &str = "segments";
+const MARKS: &str = "marks";
+const SEALS: &str = "seals";
+/// Each separate page of a write takes a place in the disk's queue.
+const HUGE_PAGE: usize = 2 << 20;
+
+pub(crate) struct Store {
+    pub path: PathBuf,
+    pub id: StoreId,
+    identity: String,
+    syncs: Syncs,
+    synced_layouts: Mutex<BTreeMap<StoreFile, SyncedLayout>>,
+    writer: Mutex<Writer>,
+}
+
+/// What one of a keeper's writes leaves for the next.
+#[derive(Default)]
+struct Writer {
+    pages: Aligned,
+    marks: Option<(Tenure, Handle)>,
+}
+
+impl Store {
+    /// Creates it if need be, as all its members may at once.
+    pub fn open(path: &Path, config: &Config, node: &NodeConfig) -> Result<Store> {
+        let store = Store::create(path, &node.data_dir, owner::of_store(config, node))
+            .map_err(|error| problem(path, error))?;
+        store.claim(config, node).map_err(|why| problem(path, why))?;
+        Ok(store)
+    }
+
+    fn create(path: &Path, data_dir: &Path, identity: String) -> io::Result<Store> {
+        crate::os::fill_standard_streams();
+        let path = std::path::absolute(path)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let mounts = Mounts::read();
+        if mounts.volume_of(&path)? != mounts.volume_of(data_dir)? {
+            return Err(io::Error::other("it must be on the same file system as the node's `data_dir`"));
+        }
+        let folder = fs::File::open(&path)?;
+        let numbers = folder.metadata().map(|it| [it.dev(), it.ino()].map(u64::to_le_bytes))?;
+        Ok(Store {
+            id: SipHasher13::new().hash(&[kernel_name().unwrap_or_default(), numbers.concat()].concat()),
+            path,
+            identity,
+            syncs: Syncs::of(&folder),
+            synced_layouts: Mutex::default(),
+            writer: Mutex::default(),
+        })
+    }
+
+    fn claim(&self, config: &Config, node: &NodeConfig) -> Result<(), String> {
+        let (file, text) = (self.path.join(IDENTITY), |error: io::Error| error.to_string());
+        let names = names_in(&self.path).map_err(text)?;
+        if !names.iter().any(|name| name == IDENTITY) {
+            let ours = [IDENTITY, SEGMENTS, MARKS, SEALS, "lost+found"];
+            if let Some(name) =
+                names.iter().find(|name| !ours.iter().any(|ours| is_file_or_draft(name, ours)))
+            {
+                return Err(format!(
+                    "it holds {name:?} but no {IDENTITY}, so it is not Harbor's; name an empty one"
+                ));
+            }
+            write_private(&file, self.identity.as_bytes()).map_err(text)?;
+        }
+        owner::check_store(&fs::read(&file).map_err(text)?, config, Some(node))?;
+        let mut folders = DirBuilder::new();
+        folders.recursive(true).mode(0o700);
+        [SEGMENTS, MARKS, SEALS]
+            .into_iter()
+            .try_for_each(|name| folders.create(self.path.join(name)))
+            .map_err(text)?;
+        self.sync_everything().map_err(text)
+    }
+
+    /// A fresh copy may be only in the page cache. The node is about to trust it, and that it will be found again.
+    fn sync_everything(&self) -> io::Result<()> {
+        let root = fs::File::open(&self.path)?;
+        // On ext4 the last sync is of the whole file system, which spares each member a call for each file.
+        if !may_be_on_ext4(&root) {
+            let files = files_in(&self.path, &[MARKS, SEGMENTS])?.into_iter().map(|file| self.path_of(file));
+            for path in files.chain([IDENTITY, MARKS, SEGMENTS].map(|name| self.path.join(name))) {
+                or_default_if_gone(fs::File::open(path).and_then(|file| file.sync_all()))?;
+            }
+        }
+        sync_all(&root).and_then(|()| sync_parents(&self.path, root.metadata()?.dev()))
+    }
+
+    /// Writes that file afresh. Only a start reads it, so nobody would see it rot. The bytes are the same, so neither a torn
+    /// write nor another member's does any harm.
+    pub(super) fn refresh_identity(&self) -> io::Result<()> {
+        let file = fs::File::options().write(true).open(self.path.join(IDENTITY))?;
+        file.write_all_at(self.identity.as_bytes(), 0)?;
+        file.set_len(self.identity.len() as u64).and_then(|()| file.sync_all())
+    }
+
+    /// The files of a store that a salvage is given, or `None` if that is no store. It writes nothing.
+    pub fn look(path: &Path, config: &Config) -> Result<Option<Vec<(StoreFile, PathBuf)>>> {
+        match fs::read(path.join(IDENTITY)) {
+            Ok(identity) => owner::check_store(&identity, config, None).map_err(|why| problem(path, why))?,
+            // Another cluster's packs would fail their checksums.
+            Err(_) if [MARKS, SEGMENTS].iter().all(|name| path.join(name).is_dir()) => {}
+            Err(_) => return Ok(None),
+        }
+        let files = files_in(path, &[MARKS, SEGMENTS]).map_err(|error| problem(path, error))?;
+        Ok(Some(files.into_iter().map(|file| (file, path_in(path, file))).collect()))
+    }
+
+    pub fn path_of(&self, file: StoreFile) -> PathBuf {
+        path_in(&self.path, file)
+    }
+
+    /// `handle` is that of the operation's file, if it has one. It stays open unless the file is removed.
+    pub(super) fn perform(
+        &self,
+        file: Option<StoreFile>,
+        handle: &mut Option<Handle>,
+        op: Op,
+    ) -> io::Result<Vec<u8>> {
+        let done = match (op, file) {
+            (Op::Survey { seals_before, lists_segments }, _) => {
+                return Ok(self.survey(seals_before, lists_segments)?.encode());
+            }
+            (Op::ReadStore { file, ranges }, _) => return self.read(file, &ranges),
+            (Op::Keep { offset, parts, mark }, Some(file)) => self
+                .keep(file, handle, offset, &parts, &mark)
+                .map(|counts| Vec::from_iter(counts.then_some(YES))),
+            (Op::Allocate { len }, Some(file)) => self.allocate(file, handle, len).map(|()| Vec::new()),
+            (Op::Remove, Some(file)) => {
+                *handle = None;
+                self.synced_layouts.lock().remove(&file);
+                fs::remove_file(self.path_of(file)).map(|()| Vec::new())
+            }
+            (op, _) => unreachable!("{op:?} is not for a store"),
+        };
+        or_default_if_gone(done)
+    }
+
+    fn allocate(&self, file: StoreFile, handle: &mut Option<Handle>, len: u64) -> io::Result<()> {
+        let handle = handle.insert(self.create_file(file)?);
+        handle.allocate(len)?;
+        self.sync(file, handle)
+    }
+
+    /// Returns whether the write counts.
+    fn keep(
+        &self,
+        file: StoreFile,
+        segment: &mut Option<Handle>,
+        offset: u64,
+        parts: &[SharedBytes],
+        mark: &[u8],
+    ) -> io::Result<bool> {
+        let (tenure, writer) = (file.tenure(), &mut *self.writer.lock());
+        let marks_file = StoreFile::Marks(tenure);
+        let segment = match segment {
+            Some(segment) => segment,
+            None => segment.insert(self.open_file(file, OFlags::empty())?),
+        };
+        if parts.is_empty() {
+            self.synced_layouts.lock().retain(|file, _| file.tenure() == tenure);
+            writer.marks = Some((tenure, self.create_file(marks_file)?));
+        } else {
+            let pages = writer.pages.refill(parts.iter().map(|part| &part[..]), HUGE_PAGE);
+            segment.write_aligned(offset, pages)?;
+            self.sync(file, segment)?;
+        }
+        let Some((_, marks)) = writer.marks.as_mut().filter(|(of, _)| *of == tenure) else {
+            return Ok(false);
+        };
+        marks.write_aligned(0, writer.pages.refill([mark].into_iter(), HUGE_PAGE))?;
+        self.sync(marks_file, marks)?;
+        writer.pages.release_beyond(2 * HUGE_PAGE);
+        let has_name = |file, handle: &Handle| {
+            count_system_call();
+            fs::metadata(self.path_of(file)).map(|found| found.ino() == handle.inode)
+        };
+        Ok(has_name(file, segment)?
+            && has_name(marks_file, marks)?
+            && self.seals()?.last() <= Some(&tenure.view))
+    }
+
+    fn create_file(&self, file: StoreFile) -> io::Result<Handle> {
+        let handle = self.open_file(file, OFlags::CREATE)?;
+        self.sync_names_beside(file).map(|()| handle)
+    }
+
+    fn open_file(&self, file: StoreFile, flags: OFlags) -> io::Result<Handle> {
+        let (path, flags) = (self.path_of(file), flags | OFlags::RDWR | OFlags::CLOEXEC);
+        let open = |direct| Ok(rustix::fs::open(&path, flags | direct, Mode::RUSR | Mode::WUSR)?.into());
+        let layout = self.synced_layouts.lock().entry(file).or_default().clone();
+        Handle::new(open_direct(true, open)?, layout, self.syncs)
+    }
+
+    fn sync(&self, file: StoreFile, handle: &mut Handle) -> io::Result<()> {
+        handle.sync(true, || self.sync_names_beside(file))
+    }
+
+    fn sync_names_beside(&self, file: StoreFile) -> io::Result<()> {
+        let folder = if matches!(file, StoreFile::Marks(_)) { MARKS } else { SEGMENTS };
+        self.syncs.names(&with_descriptor(|| fs::File::open(self.path.join(folder)))?)
+    }
+
+    /// In order. So few names are read in one call, so no seal hides while another replaces it.
+    fn seals(&self) -> io::Result<Vec<ViewId>> {
+        let mut seals =
+            Vec::from_iter(names_in(&self.path.join(SEALS))?.iter().flat_map(|it| it.parse().map(ViewId)));
+        seals.sort();
+        Ok(seals)
+    }
+
+    /// A seal need not be durable: a power cut ends every keeper.
+    fn seal(&self, view: ViewId) -> io::Result<ViewId> {
+        let (seals, path_of) = (self.seals()?, |view: ViewId| self.path.join(SEALS).join(view.0.to_string()));
+        let highest = seals.last().copied().unwrap_or_default();
+        if highest < view {
+            with_descriptor(|| fs::File::create(path_of(view)))?;
+            seals.into_iter().try_for_each(|older| or_default_if_gone(fs::remove_file(path_of(older))))?;
+        }
+        Ok(highest.max(view))
+    }
+
+    /// A store that is gone has nothing, and no keeper can count what it writes to it.
+    fn survey(&self, seals_before: ViewId, lists_segments: bool) -> io::Result<StoreContents> {
+        let sealed_before = or_default_if_gone(self.seal(seals_before))?;
+        let mut contents = StoreContents { sealed_before, ..StoreContents::default() };
+        for file in files_in(&self.path, &[MARKS, SEGMENTS][..1 + usize::from(lists_segments)])? {
+            match file {
+                StoreFile::Marks(tenure) => {
+                    contents.marks.push((tenure, self.read(file, &[(0, 2 * ALIGN as u32)])?.into()))
+                }
+                StoreFile::Segment(tenure, segment) => contents.segments.push((tenure, segment)),
+            }
+        }
+        Ok(contents)
+    }
+
+    fn read(&self, file: StoreFile, ranges: &[(u64, u32)]) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; ranges.iter().map(|&(_, len)| len as usize).sum()];
+        let opened = with_descriptor(|| fs::File::open(self.path_of(file)));
+        let Some(opened) = or_default_if_gone(opened.map(Some))? else { return Ok(bytes) };
+        fadvise(&opened, 0, None, Advice::Random)?;
+        let (file_len, mut rest) = (opened.metadata()?.len(), &mut bytes[..]);
+        for &(offset, len) in ranges {
+            let range = rest.split_off_mut(..len as usize).expect("the lengths were added up");
+            let there = file_len.saturating_sub(offset).min(len.into());
+            // It is the disk that must have them, and not the page cache.
+            let start = offset / ALIGN as u64 * ALIGN as u64;
+            let pages = (offset - start + there).next_multiple_of(ALIGN as u64);
+            fadvise(&opened, start, NonZero::new(pages), Advice::DontNeed)?;
+            count_system_call();
+            opened.read_exact_at(&mut range[..there as usize], offset)?;
+        }
+        Ok(bytes)
+    }
+}
+
+fn problem(store: &Path, why: impl std::fmt::Display) -> Error {
+    Error::DataDir(format!("cannot use the store {}: {why}", store.display()))
+}
+
+fn path_in(store: &Path, file: StoreFile) -> PathBuf {
+    let Tenure { view, id } = file.tenure();
+    store.join(match file {
+        StoreFile::Marks(_) => format!("{MARKS}/{}-{id:016x}", view.0),
+        StoreFile::Segment(_, segment) => format!("{SEGMENTS}/{}-{id:016x}-{segment}", view.0),
+    })
+}
+
+fn files_in(store: &Path, folders: &[&str]) -> io::Result<Vec<StoreFile>> {
+    let mut files = Vec::new();
+    for folder in folders.iter().map(|folder| store.join(folder)) {
+        let names = or_default_if_gone(names_in(&folder))?;
+        files.extend(names.iter().filter_map(|name| {
+            let mut parts = name.split('-');
+            let view = ViewId(parts.next()?.parse().ok()?);
+            let tenure = Tenure { view, id: u64::from_str_radix(parts.next()?, 16).ok()? };
+            let file = match parts.next() {
+                Some(segment) => StoreFile::Segment(tenure, segment.parse().ok()?),
+                None => StoreFile::Marks(tenure),
+            };
+            (path_in(store, file) == folder.join(name)).then_some(file)
+        }));
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    count_system_call();
+    with_descriptor(|| fs::read_dir(folder))?
+        .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+        .collect()
+}
+
+fn or_default_if_gone<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
