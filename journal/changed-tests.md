@@ -661,3 +661,11 @@ A second reader judged these from the diffs alone.
 
 That reader made two changes that nobody else has read. The salvage's random tests have a fourth setting, with the same seeds.
 `a_role_is_the_same_in_every_database` now expects that a writer [may flush database 1](bugs/2185-application-may-not-clear-its-cache.md), and checks that it may flush neither database 0 nor all, and that a reader may flush none.
+## Stores in place of lending, among real processes
+| Test | Change | Stricter or weaker |
+|---|---|---|
+| `members_give_up_the_segments_of_a_frozen_hub_and_lose_nothing_when_it_thaws` | Now `members_replace_a_frozen_keeper_and_lose_nothing_when_it_thaws`. It waits for another member to write packs, where it waited for each to give up a segment | The same faults and verdict |
+| `a_hub_that_is_cut_off_acknowledges_nothing_though_it_has_every_file`, `lenders_may_be_killed_and_paused` | Now `..._though_it_writes_for_all` and `members_of_a_store_may_be_killed_and_paused`. They begin once no member writes for itself | The same, and no longer skipped without ext4 |
+| `a_lent_segment_that_is_deleted_or_moved_stops_its_lender_and_not_the_hub` | Two tests. One deletes and moves members' `marks`, which they still write, with the same verdict. One deletes and moves a store's segments, and the keeper must resign | As strict for members; the second is new |
+| `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members`, `a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut`, the second half of `bug_521_...` | They name a store, where they set `shared_flushes`. The store's segments and marks are defragmented too | Stricter |
+| `five_nodes_keep_every_promise_while_their_hub_writes_for_them`, and `--lend` in the long audit | Now `..._while_keepers_write_for_them` and `--stores`, with the same seeds and episodes | The same |

@@ -21,7 +21,8 @@ use crate::shim::Shim;
 const STOPS_WITHIN: Duration = Duration::from_secs(60);
 /// Counters that show a mechanism at work, as the metrics name them.
 pub const TICKS: &str = r#"harbor_rare_events_total{event="hub: a busy cell ticks"}"#;
-pub const ROUNDS: &str = r#"harbor_rare_events_total{event="log: a hub writes for its members"}"#;
+pub const PACKS: &str =
+    r#"harbor_rare_events_total{event="log: a keeper writes for the members of its store"}"#;
 pub const BATCHES: &str = r#"harbor_rare_events_total{event="scheduler: the ring admits a batch"}"#;
 pub const HANDOFFS: &str = "harbor_handoffs_total";
 
@@ -87,7 +88,8 @@ impl Node {
 }
 
 impl Cluster {
-    pub fn up(program: &Path, dir: &Path, nodes: usize, sites: usize, shim: Option<Shim>) -> Result<Self> {
+    /// `layout` is flags of `harbor cluster up`.
+    pub fn up(program: &Path, dir: &Path, layout: &str, shim: Option<Shim>) -> Result<Self> {
         let undertaker = Command::new("sh")
             .args(["-c", r#"read -r _; exec "$0" cluster down --release-ports --dir "$1" >/dev/null 2>&1"#])
             .args([program, dir])
@@ -95,7 +97,7 @@ impl Cluster {
             .process_group(0)
             .spawn()?;
         let cluster = Cluster { program: program.into(), dir: dir.into(), shim, undertaker };
-        cluster.run(&format!("cluster up --nodes {nodes} --sites {sites}"))?;
+        cluster.run(&format!("cluster up {layout}"))?;
         Ok(cluster)
     }
 

@@ -41,9 +41,9 @@ struct Local {
     /// Give busy cells a tick of this length, as on a crowded machine. It takes some 5 clients for each node
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     tick_ms: Option<u16>,
-    /// Have members lend their segments to their hubs, as on a crowded machine. It takes ext4
+    /// Give the nodes of each rack a store, as on a crowded machine
     #[arg(long)]
-    lend: bool,
+    stores: bool,
     /// So many members to a hub. With few, a small cluster has several cells
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     cell_size: Option<u16>,
@@ -137,7 +137,7 @@ impl Local {
             episodes,
             answer_within: Duration::from_secs(self.answer_within_s),
             tick_ms: self.tick_ms,
-            lends: self.lend,
+            stores: self.stores,
             cell_size: self.cell_size,
             guests: programs.into_iter().cycle().take(self.guests.into()).collect(),
         })

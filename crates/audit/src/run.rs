@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 
 use crate::check::{Promise, Violation, check, longest_wait, longest_waking, most_conflicts};
-use crate::cluster::{BATCHES, Cluster, HANDOFFS, Node, ROUNDS, TICKS};
+use crate::cluster::{BATCHES, Cluster, HANDOFFS, Node, PACKS, TICKS};
 use crate::faults::{Episode, FaultInjector};
 use crate::guests;
 use crate::history::{Answer, FIRST_GUEST, History, Request, State, Way};
@@ -37,8 +37,8 @@ pub struct Plan {
     pub answer_within: Duration,
     /// Gives busy cells a tick of so many milliseconds. The load must then be enough to make them tick.
     pub tick_ms: Option<u16>,
-    /// Has members lend their segments to their hubs. `dir` must then be on ext4.
-    pub lends: bool,
+    /// Gives the nodes of each rack a store.
+    pub stores: bool,
     /// Members to a hub, if not the default.
     pub cell_size: Option<u16>,
     /// The program of each guest.
@@ -56,11 +56,13 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
     let mut rng = Rng::with_seed(plan.seed);
     let shim = plan.episodes.iter().any(|episode| episode.needs_shim()).then(|| Shim::build(&plan.dir));
     let sites = if rng.bool() { 3 } else { 1 };
-    let cluster = Cluster::up(&plan.program, &plan.dir, plan.nodes, sites, shim.transpose()?)?;
-    // Each setting, and the counter that shows it at work.
-    let ticking = plan.tick_ms.map(|ms| (format!("link_interval_ms = {ms}\n"), TICKS));
-    let lending = plan.lends.then(|| ("shared_flushes = true\n".to_owned(), ROUNDS));
-    let (mut settings, expected): (String, Vec<_>) = ticking.into_iter().chain(lending).unzip();
+    let layout =
+        format!("--nodes {} --sites {sites} --{}stores", plan.nodes, if plan.stores { "" } else { "no-" });
+    let cluster = Cluster::up(&plan.program, &plan.dir, &layout, shim.transpose()?)?;
+    // The counters that show at work what the plan asks for.
+    let expected =
+        Vec::from_iter(plan.tick_ms.map(|_| TICKS).into_iter().chain(plan.stores.then_some(PACKS)));
+    let mut settings = String::from_iter(plan.tick_ms.map(|ms| format!("link_interval_ms = {ms}\n")));
     settings.extend(plan.cell_size.map(|size| format!("cell_size = {size}\n")));
     if !settings.is_empty() {
         cluster.set(&settings)?;
@@ -83,7 +85,7 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
         sleep(CALM / 3);
         let calm_from = load.now();
         sleep(CALM);
-        for counter in [TICKS, ROUNDS, BATCHES, HANDOFFS] {
+        for counter in [TICKS, PACKS, BATCHES, HANDOFFS] {
             let times = cluster.times(counter)?;
             eprintln!("The running nodes have counted {times} of {counter}.");
             unmet.extend((times == 0 && expected.contains(&counter)).then_some(counter));

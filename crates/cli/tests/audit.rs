@@ -65,7 +65,7 @@ fn five_nodes_keep_every_promise_while_their_cell_ticks() {
 }
 
 #[test]
-fn five_nodes_keep_every_promise_while_their_hub_writes_for_them() {
+fn five_nodes_keep_every_promise_while_keepers_write_for_them() {
     let clients = Clients { mixed: 8, ..Clients::default() };
     run_crowded(
         5,
@@ -88,7 +88,7 @@ fn run_crowded(
     nodes: usize,
     clients: Clients,
     tick_ms: Option<u16>,
-    lends: bool,
+    stores: bool,
     episodes: &[Episode],
 ) -> History {
     let dir = tempfile::tempdir().unwrap();
@@ -102,7 +102,7 @@ fn run_crowded(
         // This catches a node that never answers. The long audit, on a machine of its own, is strict.
         answer_within: Duration::from_secs(60),
         tick_ms,
-        lends,
+        stores,
         cell_size: None,
         guests: Vec::new(),
     };

@@ -145,11 +145,12 @@ fn emptiest_rack(config: &Config) -> (u16, u16) {
     BTreeSet::from_iter(places.clone()).into_iter().min_by_key(crowd).unwrap_or_default()
 }
 
-/// In a cluster that takes no guests, it takes none either.
+/// In a cluster that takes no guests, it takes none either. It shares the store of its neighbours.
 fn as_joiner(config: &Config, node: NodeConfig, place: Option<(u16, u16)>) -> NodeConfig {
     let (site, rack) = place.unwrap_or_else(|| emptiest_rack(config));
     let guest = node.guest.filter(|_| config.nodes.iter().any(|other| other.guest.is_some()));
-    NodeConfig { site, rack, guest, joiner: true, ..node }
+    let node = NodeConfig { site, rack, guest, joiner: true, ..node };
+    NodeConfig { store: config.store_for(&node), ..node }
 }
 
 #[cfg(test)]

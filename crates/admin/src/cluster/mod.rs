@@ -38,6 +38,26 @@ pub struct Dir {
     pub path: PathBuf,
 }
 
+#[derive(clap::Args, Clone, Copy, Debug, Default)]
+pub struct StoreFlags {
+    /// Give the nodes of each rack on a machine one store, however few they are. By default, only from 32 nodes on
+    #[arg(long)]
+    stores: bool,
+    /// Have every node write files of its own, however many share a machine
+    #[arg(long, conflicts_with = "stores")]
+    no_stores: bool,
+}
+
+impl StoreFlags {
+    pub fn wanted(self) -> Option<bool> {
+        (self.stores || self.no_stores).then_some(self.stores)
+    }
+
+    pub fn apply(self, config: &mut Config) {
+        self.wanted().into_iter().for_each(|wanted| config.use_stores(wanted));
+    }
+}
+
 pub struct Cluster {
     dir: PathBuf,
     client: Client,

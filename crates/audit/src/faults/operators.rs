@@ -169,7 +169,7 @@ impl FaultInjector<'_> {
     fn on_spare_cluster<T>(&self, work: impl FnOnce(&Cluster) -> Result<T>) -> Result<T> {
         let dir = self.cluster.dir.join("spare");
         disk::wipe(&dir)?;
-        work(&Cluster::up(&self.cluster.program, &dir, 1, 1, None)?)
+        work(&Cluster::up(&self.cluster.program, &dir, "--nodes 1", None)?)
     }
 }
 

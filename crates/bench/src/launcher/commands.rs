@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use harbor::NodeId;
 use harbor::config::{Network, RoundTrips};
 use harbor::internal::Fault;
-use harbor_admin::cluster::{CONFIG_FILE, Dir, page_address, ports};
+use harbor_admin::cluster::{CONFIG_FILE, Dir, StoreFlags, page_address, ports};
 use harbor_admin::progress;
 use harbor_admin::words::{self, count};
 use harbor_workload::{Action, Target, Topology};
@@ -51,6 +51,8 @@ pub struct Up {
     /// The nodes that should hold the roles, such as hub and root, while they are up
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     prefer_roles: Vec<u16>,
+    #[command(flatten)]
+    stores: StoreFlags,
     /// How long to wait for the nodes to serve
     #[arg(long, default_value_t = 60)]
     wait_s: u64,
@@ -137,6 +139,7 @@ fn create(args: &Up) -> Result<LocalCluster> {
     );
     LocalCluster::create(&args.dir.path, topology, None, |config| {
         config.nodes.iter_mut().for_each(|node| node.prefer_roles = args.prefer_roles.contains(&node.id.0));
+        args.stores.apply(config);
         config.network = args.rtt_ms.map(|rtt_ms| Network { rtt_ms, jitter: 0.0 });
         Ok(config.make_operator_key(&args.dir.path)?)
     })
@@ -148,6 +151,14 @@ fn reopen(args: &Up) -> Result<LocalCluster> {
     ensure!(
         args.prefer_roles.is_empty(),
         "--prefer-roles is for a new cluster; set `prefer_roles` in this one's {CONFIG_FILE}"
+    );
+    ensure!(
+        args.stores.wanted().is_none_or(|wanted| cluster
+            .config()
+            .nodes
+            .iter()
+            .all(|node| node.store.is_some() == wanted)),
+        "--stores and --no-stores are for a new cluster; see \"Moving to stores\" in the runbook for this one"
     );
     ensure!(
         cluster.local_nodes().len() == size,

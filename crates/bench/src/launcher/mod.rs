@@ -6,6 +6,7 @@
 //! cluster.toml    the file that every node reads
 //! operator.key    what commands are signed with
 //! node-7/         node 7's data directory, and nothing else: it may be erased or put back at will
+//! store-0-1/      the store of rack 1 in site 0, if its nodes have one
 //! logs/node-7.log
 //! run/node-7.pid
 //! saved/node-7/   an old copy of its disk, for the `rewind` fault

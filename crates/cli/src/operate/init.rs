@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use harbor::config::{OPERATOR_KEY_FILE, Role, Tls, User};
 use harbor::{Config, NodeConfig, NodeId};
 use harbor_admin::cluster::addresses::{check_addresses, node_on};
-use harbor_admin::cluster::{self, CONFIG_FILE};
+use harbor_admin::cluster::{self, CONFIG_FILE, StoreFlags};
 use harbor_admin::words::count;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
@@ -34,12 +34,15 @@ pub struct InitArgs {
     /// On each host, the directory under which its node keeps its data
     #[arg(long, default_value = "/var/lib/harbor")]
     data_dir: PathBuf,
+    #[command(flatten)]
+    stores: StoreFlags,
 }
 
 pub fn run(args: InitArgs) -> Result<()> {
     let mut config = Config::new(place_nodes(&args)?);
     config.prefer_roles_on(&Vec::from_iter(args.prefer_roles.iter().copied().map(NodeId)))?;
     config.name_stores();
+    args.stores.apply(&mut config);
     config.validate()?;
     DirBuilder::new().recursive(true).mode(0o700).create(&args.dir).context("cannot create the directory")?;
     let (_lock, file) = (cluster::lock(&args.dir)?, args.dir.join(CONFIG_FILE));

@@ -1,8 +1,9 @@
 //! Disks that lose power, rot, or were written by another release.
 
+use crate::stores::await_keepers;
 use crate::support::{
     Bank, Cluster, Flushes, VolatileDisks, eventually, expect, fail_syncfs, feign_an_old_kernel, feign_calls,
-    move_blocks, refuse_fiemap, say_skipped,
+    move_blocks, refuse_fiemap,
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
@@ -40,10 +41,10 @@ fn every_acknowledged_write_was_flushed() {
 
 #[test]
 fn bug_521_every_acknowledged_write_was_flushed_by_an_old_kernel_without_a_journal() {
-    for shared_flushes in [false, true] {
+    for has_store in [false, true] {
         let Some(mut disks) = VolatileDisks::without_journals(1) else { return };
         feign_an_old_kernel();
-        let cluster = three_nodes_on_one(&disks, shared_flushes);
+        let cluster = three_nodes_on_one(&disks, has_store);
         let mut bank = Bank::open(&cluster, 0..3);
         for _ in 0..2 {
             bank.wait_for_progress();
@@ -107,30 +108,28 @@ fn every_acknowledged_write_was_flushed_by_a_member_with_no_role() {
     bank.close_and_audit(&cluster, 0);
 }
 
-fn three_nodes_on_one(disks: &VolatileDisks, shared_flushes: bool) -> Cluster {
+fn three_nodes_on_one(disks: &VolatileDisks, has_store: bool) -> Cluster {
     let cluster = Cluster::not_yet();
     fs::create_dir(cluster.dir()).unwrap();
-    for node in ["node-0", "node-1", "node-2"] {
-        fs::create_dir(disks.mount_point(0).join(node)).unwrap();
-        symlink(disks.mount_point(0).join(node), cluster.dir().join(node)).unwrap();
+    for folder in ["node-0", "node-1", "node-2", "store-0-0"] {
+        fs::create_dir(disks.mount_point(0).join(folder)).unwrap();
+        symlink(disks.mount_point(0).join(folder), cluster.dir().join(folder)).unwrap();
     }
-    cluster.run("cluster up --nodes 3");
-    cluster.adjust(|settings| settings.shared_flushes = Some(shared_flushes));
+    cluster.run(if has_store { "cluster up --nodes 3 --stores" } else { "cluster up --nodes 3" });
+    if has_store {
+        await_keepers(&cluster);
+    }
     cluster
 }
 
 #[test]
-fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
+fn every_acknowledged_write_was_flushed_when_a_keeper_writes_for_all() {
     let Some(mut disks) = VolatileDisks::new(1) else { return };
     let cluster = three_nodes_on_one(&disks, true);
     let mut bank = Bank::open(&cluster, 0..3);
     for _ in 0..3 {
+        await_keepers(&cluster);
         bank.wait_for_progress();
-        let hub_flushes = |node| cluster.http(node, "GET /metrics", None).1.contains("a hub writes for");
-        if !(0..3).any(hub_flushes) {
-            assert!(!says_how_it_writes(), "no flush is shared");
-            return say_skipped("Linux 6.1");
-        }
         power_cycle(&mut disks, &cluster);
     }
     bank.close_and_audit(&cluster, 0);
@@ -142,7 +141,7 @@ fn a_write_outlasts_a_power_cut_though_its_file_was_just_defragmented() {
 }
 
 #[test]
-fn a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut() {
+fn a_write_that_a_keeper_flushed_outlasts_defragmenting_and_a_power_cut() {
     defragment_and_cut_the_power(true, &[]);
 }
 
@@ -150,6 +149,11 @@ fn a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut() {
 #[test]
 fn a_write_outlasts_defragmenting_and_a_power_cut_though_fsync_commits_no_move() {
     defragment_and_cut_the_power(false, &[libc::SYS_fsync]);
+}
+
+#[test]
+fn a_write_that_a_keeper_flushed_outlasts_defragmenting_though_fsync_commits_no_move() {
+    defragment_and_cut_the_power(true, &[libc::SYS_fsync]);
 }
 
 /// As with ext4's journal on another device, on older kernels.
@@ -206,9 +210,9 @@ fn defragment_beneath_an_overlay(mut disks: VolatileDisks) {
 }
 
 /// The hub's own copy is erased, as one of three may be. From the second round on, the `feigned` calls do nothing.
-fn defragment_and_cut_the_power(shared_flushes: bool, feigned: &[libc::c_long]) {
+fn defragment_and_cut_the_power(has_store: bool, feigned: &[libc::c_long]) {
     let Some(mut disks) = VolatileDisks::new(1) else { return };
-    let cluster = three_nodes_on_one(&disks, shared_flushes);
+    let cluster = three_nodes_on_one(&disks, has_store);
     feign_calls(feigned);
     let is_hub = |node: &serde_json::Value| node["roles"].as_array().unwrap().contains(&"hub".into());
     for ship in ["Aurora", "Borealis", "Corona"] {
@@ -221,6 +225,13 @@ fn defragment_and_cut_the_power(shared_flushes: bool, feigned: &[libc::c_long]) 
         };
         // A node's first writes to a file are synced in any case.
         (0..20).for_each(|_| cluster.redis::<()>(hub as u16, "SET berth:1 nobody").unwrap());
+        if has_store {
+            await_keepers(&cluster);
+            for folder in ["segments", "marks"] {
+                let files = fs::read_dir(cluster.dir().join("store-0-0").join(folder)).unwrap();
+                assert!(files.filter(|file| move_blocks(&file.as_ref().unwrap().path())).count() > 0);
+            }
+        }
         for member in (0..3).filter(|node| *node != hub) {
             let segments = files_of(member).filter(|path| path.to_string_lossy().contains("segment-"));
             assert!(segments.filter(|path| move_blocks(path)).count() > 0);
@@ -233,12 +244,6 @@ fn defragment_and_cut_the_power(shared_flushes: bool, feigned: &[libc::c_long]) 
         cluster.run("cluster up");
         assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), ship);
     }
-}
-
-/// Older kernels do not say whether a write bypasses their cache, so nodes share no flushes there.
-pub fn says_how_it_writes() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    Vec::from_iter(release.split(['.', '-']).take(2).map(|part| part.parse::<u32>().unwrap())) >= vec![6, 1]
 }
 
 /// Shows that the tests above can fail.

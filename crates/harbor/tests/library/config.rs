@@ -13,6 +13,7 @@ fn parse(rest: &str) -> harbor::Result<Config> {
 #[test]
 fn each_mistake_is_named() {
     let node = "[[node]]\nid = 0\ndata_dir = 'd'\npeer = 'a:1'\n";
+    let neighbour = "[[node]]\nid = 1\npeer = 'a:2'\n";
     for (rest, named) in [
         (format!("test_clustre = true\n{node}"), "test_clustre"),
         (format!("{node}rak = 1"), "rak"),
@@ -20,6 +21,19 @@ fn each_mistake_is_named() {
         (format!("{node}joiner = true"), "`joiner`"),
         (format!("{node}{node}"), "`id`"),
         (format!("{node}[[node]]\nid = 1\ndata_dir = 'e'"), "`peer`"),
+        (
+            format!("{node}[settings]\nshared_flushes = true"),
+            "line 8: `shared_flushes` is gone; delete this line",
+        ),
+        (format!("{node}store = ''"), "`store` is empty"),
+        (format!("{node}store = 'd'"), "must lie apart"),
+        (format!("{node}store = 'd/store'"), "must lie apart"),
+        (
+            format!("{node}store = 's'\n{neighbour}data_dir = 's/e'"),
+            "the `data_dir` of node 1, s/e, must lie apart",
+        ),
+        (format!("{node}store = 's'\n{neighbour}data_dir = 'e'\nstore = 's/t'"), "must lie apart"),
+        (format!("{node}store = 's'\n{neighbour}data_dir = 'e'\nstore = 's/'\nrack = 1"), "different racks"),
         (format!("{node}[settings]\ncell_size = 0"), "`cell_size`"),
         (format!("{node}[settings]\nbody_limit_ms = nan"), "`body_limit_ms`"),
         (format!("{node}[settings]\nscheduler = 'lifo'"), "lifo"),
