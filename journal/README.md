@@ -56,7 +56,7 @@ A transaction that only reads takes no turn at all, but [a snapshot](snapshots.m
 Three copies are not enough for the promise: when 299 of 600 disks go, they lose an eighth of all objects. And 300 copies would be 33 GB a second.
 
 So [the log](log.md) is erasure-coded. Each hub codes [its own writes](log-by-origin.md) into 600 **fragments**, one for each member, and any 200 rebuild them. Once 500 are synced, any 299 disks may go.
-That writes three times the bytes, as three copies would. [The real price](three-copies.md) is eight times as many syncs.
+That writes three times the bytes, as three copies would. [The real price](three-copies.md) is eight times as many syncs. So members that share a disk can keep their fragments in one [store](stores.md).
 
 A hot object cannot wait for a disk at every move. So objects move on at once, and only the caller waits. All that is accepted within a few milliseconds, anywhere, forms one **epoch**, which becomes durable as a whole.
 Nobody can read from a later epoch than its own, so whatever prefix of epochs survives a crash is consistent. [That needs no clock](epochs.md).
@@ -125,7 +125,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
 | [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
-| [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md) | What a sync costs, and how we know that it happened |
+| [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md), [stores](stores.md) | What a sync costs, and how we know that it happened |
 | [Durable writes](durable-writes.md), [marks](marks.md), [branches](branches.md) | Which syncs are trusted, telling damage from a torn write, and a copy from its original |
 | [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
 | [Addresses and seals](record-addresses.md) | Telling a misplaced record or a wrong fragment from a right one |

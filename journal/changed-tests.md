@@ -669,3 +669,11 @@ That reader made two changes that nobody else has read. The salvage's random tes
 | `a_lent_segment_that_is_deleted_or_moved_stops_its_lender_and_not_the_hub` | Two tests. One deletes and moves members' `marks`, which they still write, with the same verdict. One deletes and moves a store's segments, and the keeper must resign | As strict for members; the second is new |
 | `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members`, `a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut`, the second half of `bug_521_...` | They name a store, where they set `shared_flushes`. The store's segments and marks are defragmented too | Stricter |
 | `five_nodes_keep_every_promise_while_their_hub_writes_for_them`, and `--lend` in the long audit | Now `..._while_keepers_write_for_them` and `--stores`, with the same seeds and episodes | The same |
+
+## Stores in place of lending, in the simulator
+| Test | Change | Strictness |
+|---|---|---|
+| `log/lending.rs`, the model of loans, and the store's walk | Deleted with what they tested. `log/stores.rs` and the model of stores take their place | Traps 70, 71, 74, 75 and 77 keep a test. 72, 73, 76, 78 and 79 needed a hub to write in a member's file |
+| `damage.rs`, where a hub wrote the last record | It damages the store's copy, where it damaged each member's | As strict: the cluster must refuse with a gap |
+| `health.rs`, `slow_holders.rs`, `branches.rs`, `log.rs` | They name stores, and slow down packs where they slowed flushes | As strict |
+| The count of copies, after each random run | It notes what is durable, has each member follow its store, and then counts | As strict. It demands as many members for those epochs |

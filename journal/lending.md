@@ -1,9 +1,9 @@
 # Lending segments to the hub
 
+[Stores](stores.md) have replaced lending. Its code and tests are in b3ee2c13, and what it wrote is still read.
+
 **Decision.** Where a cell shares a device, each member *lends* its open segment to its hub. In one *round* the hub writes a record to every member's own file, flushes once, and leaves each a *receipt*.
 The quorum, k, and what each directory holds are as before. It replaces the staging of [shared flushes](shared-flushes.md), under the same setting, `shared_flushes`, which is on from 100 nodes a machine.
-
-The code is `log/store/{lending,pen}.rs` and `log/fanout/borrowing.rs`, and in the driver `disk/{loans,borrowed}.rs`.
 
 ## The problem
 At least 300 of 600 directories must change durably before each acknowledgement. With 600 processes each waking to write its own, a write cost 186 µs of processor time, and epochs had to be 32 ms apart. The log was 46 to 50 ms of the main job's mean.

@@ -17,7 +17,7 @@ Damage to the end of a log looks like a torn write. From three nodes on, other d
 | **Each sector is a slot, and one write fills all** | A second sync for each commit. A torn write leaves each sector old or new |
 | The mark is written side by side with the record | No second wait. But a plain power cut then looks like damage, as the model shows |
 | Only hubs mark, once an epoch is durable | The same wait and fewer syncs. But each commit waits for one certain disk, and the proof is lost with it. Not built |
-| A hub marks for its lenders | Chosen there, since they share its device. That alone was [too little](bugs/1500-lenders-have-no-marks-of-their-own.md), so it also marks in each lent segment |
+| A hub marks for its lenders | Chosen there, since they share its device. That alone was [too little](bugs/1500-lenders-have-no-marks-of-their-own.md), so it also marked in each lent segment. A [store](stores.md) has one mark for all its members |
 | Count a damaged disk as an emptied one | A lone node or a pair would never start again, though nothing is missing |
 
 Marks only rise, so a start takes the highest of all intact slots, and needs no sequence numbers. The file is made longer after its first write, so one that is long and has no intact slot was ruined. It is also [whole before the first record](bugs/1703-missing-marks-pass-for-unwritten.md), so one that is short or missing beside a record was lost.

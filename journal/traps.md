@@ -67,13 +67,8 @@ Each of these broke a draft of the design. Each has tests named `trap_N_...`: ru
 | 61 | The hub or the home dies, and the waiters with it | A member that loses its session runs them all again |
 | 62 | A waiter has seen a write that never becomes durable | The same: that ends the view |
 | 63 | Waiters fill every place; or they wait for ever on a node that is cut off | They have no place. They run the lease down, but only while the leader or their hub is not heard |
-| 70 | A hub that has its members' files fills them after they have left its view, or died | It counts a member only if that takes the receipt. A new view ends a loan, and so does the lender's death |
-| 71 | A hub counts a write, and dies before it tells the member | The member has the receipt already, and reads it before it reports |
-| 72 | Two machines, cloned from one image, name their disks alike | Only a Unix socket proves that two nodes have one kernel |
-| 73 | A segment was copied with holes, so a write to it changes metadata that no neighbour's flush would save | Only blocks that the file system lists as written are lent |
-| 74 | A frozen hub's write lands much later | Nobody writes to a segment that a hub still has, after a restart too |
-| 75 | A hub's write lands, unflushed, while the lender's successor reads the log | A start syncs a borrowed segment after reading it |
-| 76 | A hub opens the next segment, with a listing of the last, and no receipt says so | Once the next has been lent, a member adds nothing to the last |
-| 77 | All hubs are cut off, and go on writing for everybody | A lender counts for an epoch only if it has been heard since |
-| 78 | A start lists a record that never had a receipt, and the hub's next write lands on it | After a loan, a member writes one record itself before it lends again |
-| 79 | A free segment holds a second copy of a batch, or one that had no receipt. A start lists that, and the segment's reuse destroys it | Such a segment is made anew before any of it is lent, and a start takes the later of two copies |
+| 70 | A keeper fills a store after its members have left its view, or died | It looks for a seal after each mark, and a member seals before it reads. The seal is a file in the store |
+| 71 | A hub counts a write, and dies before it tells the member | The member reads the store's marks before it reports |
+| 74 | A frozen keeper's write lands much later | Each tenure has files of its own |
+| 75 | A restarted member reads a mark that is only in the page cache | The pack was synced before the mark, and the member counts it only once its own bookmark has it |
+| 77 | All hubs are cut off, and go on writing for everybody | A member of a store counts for an epoch only if it has been heard since |

@@ -14,4 +14,4 @@ The rules kept a member from writing where a hub might, but not a hub from writi
 It also keeps the serial number of a hub's record within one step of the disk's, which a start assumes.
 It costs a synced page for each member, after a broken link or a view change that logs nothing again.
 
-**Test.** `trap_78_a_hubs_late_write_replaces_no_record_that_a_restarted_member_has_acknowledged` in `crates/sim/tests/log/lending.rs`.
+**Test.** It went with lending, which [stores](../stores.md) have replaced.

@@ -11,4 +11,4 @@ The segment would seem borrowed, and so be given up, and its space not come back
 
 **Fix.** Such a loan is ended again once it has been made. The seal does not wait for that, since the hub was never told of it.
 
-**Test.** `a_loan_that_is_recalled_while_it_is_being_made_does_not_stay_open` in `crates/sim/tests/log/lending.rs`.
+**Test.** It went with lending, which [stores](../stores.md) have replaced.

@@ -12,4 +12,4 @@ It was lent as the next segment, and the member restarted while the hub's first 
 **Fix.** A segment that may hold a stray is removed and made anew before it is lent as the next. Those are the segments of a loan that was recalled, those that hold the first of two copies, and all that a start finds.
 So after a restart a lender writes each segment's zeros once more, as on a new disk. A steady run pays nothing. A debug build also asserts that no lent page is in the index.
 
-**Test.** `trap_79_nobody_writes_over_a_batch_that_a_member_lists` in `crates/core/src/log/store/tests.rs`, with `LendOverStray`.
+**Test.** It went with lending, which [stores](../stores.md) have replaced.

@@ -11,4 +11,4 @@ The power cut tore that write and spared the old opening record, so the old list
 
 **Fix.** It takes them in the order in which their segments were opened, so the later copy counts.
 
-**Test.** `trap_79_nobody_writes_over_a_batch_that_a_member_lists` in `crates/core/src/log/store/tests.rs`, with `ListOlderCopy`.
+**Test.** It went with lending, which [stores](../stores.md) have replaced.

@@ -19,4 +19,4 @@ The segment that is open by then may have been a suspect, or a start may have se
 | Every member makes every suspect anew | Simpler, but after a restart each disk would remove and zero all its segments, though few clusters lend |
 | The member fills a suspect by itself | A quiet cluster would not lend again for hours |
 
-**Test.** `trap_79_nobody_writes_over_a_batch_that_a_member_lists` in `crates/core/src/log/store/tests.rs`, with `LendRestOverStray` and `LendOverStray`.
+**Test.** It went with lending, which [stores](../stores.md) have replaced.

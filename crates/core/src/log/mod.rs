@@ -12,6 +12,7 @@
 //! begins with [`recovery`], which decides what counts of the views before. Members that share a disk may have one of
 //! them write for all, in a [store](shared).
 
+mod appointment;
 mod block;
 mod census;
 mod chunks;
@@ -46,7 +47,7 @@ use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
 use crate::types::memory::{DiskRation, Memory};
-use crate::types::messages::{Lineage, LogMessage, ToFanout, ToKeeper};
+use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
@@ -432,29 +433,6 @@ impl Log {
     fn own_shards(&self) -> impl Iterator<Item = &replica::Replica> {
         let shards = self.roles.iter().zip(self.writer());
         shards.flat_map(|(roles, writer)| writer.shards(&roles.view, &self.replicas))
-    }
-
-    fn obey(&mut self, cx: &mut Context, hub: NodeId, order: ToKeeper) {
-        let keeper = self.keeper.as_mut().filter(|keeper| keeper.tenure == order.tenure());
-        match (order, keeper) {
-            (ToKeeper::Appoint(tenure, dismissed), _) => {
-                self.dismiss_keeper();
-                let is_its_view = |point: &&RecoveryPoint| point.history.tag().view == tenure.view;
-                let point = self.server.recovery_point().filter(is_its_view).filter(|_| cx.store.is_some());
-                self.keeper = point.map(|point| Box::new(Keeper::new(cx, hub, tenure, dismissed, point)));
-            }
-            (ToKeeper::Pack(tenure, pack), keeper) => {
-                if !keeper.is_some_and(|keeper| keeper.push(pack)) {
-                    cx.send(hub, ToFanout::Resigned(tenure));
-                }
-            }
-            (ToKeeper::Dismiss(_), Some(_)) => self.dismiss_keeper(),
-            (ToKeeper::Dismiss(_), None) => {}
-        }
-    }
-
-    fn dismiss_keeper(&mut self) {
-        self.old_packs.extend(self.keeper.take().and_then(|keeper| keeper.write_under_way()));
     }
 
     fn writer(&self) -> Option<&LogWriter> {

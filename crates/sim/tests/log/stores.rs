@@ -239,7 +239,7 @@ fn a_late_mark_is_no_sign_of_another_branch() {
 }
 
 #[test]
-fn a_restarted_member_that_has_read_a_mark_in_the_cache_keeps_that_write_through_a_power_cut() {
+fn trap_75_a_restarted_member_that_has_read_a_mark_in_the_cache_keeps_that_write_through_a_power_cut() {
     for seed in 0..30 {
         let mut story = one_store(3, seed, None);
         let (hub, member) = story.hub_and_member();
@@ -274,7 +274,7 @@ fn trap_77_a_hub_that_is_cut_off_from_its_members_acknowledges_nothing() {
 }
 
 #[test]
-fn a_keeper_that_is_killed_or_frozen_takes_only_itself_and_another_takes_over() {
+fn trap_74_a_keeper_that_is_killed_or_frozen_takes_only_itself_and_another_takes_over() {
     for seed in 0..20 {
         let mut story = racks(3, seed, None);
         let ((hub, _), view) = (hub_and_others(&story), story.view().id);

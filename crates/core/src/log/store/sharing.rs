@@ -176,7 +176,7 @@ impl FragmentStore {
     }
 
     fn take_news(&mut self, cx: &mut Context, news: StoreNews, point: Option<&RecoveryPoint>) {
-        let (old, last_live) = (self.label.progress, point.map(|point| point.history.tag().view));
+        let (old, last_live) = (self.synced_progress(), point.map(|point| point.history.tag().view));
         self.sharing.later = None;
         for mark in &news.marks {
             let is_own = self.sharing.reader.as_ref().is_some_and(|it| it.has_bookmark_of(mark.tenure));
