@@ -9,8 +9,8 @@
 //!
 //! Every operation goes by the path, so a keeper counts only what the next start would find there.
 
-use super::directory::sync_parents;
-use super::file::{Aligned, Handle, SyncedLayout, open_direct, with_descriptor};
+use super::directory::{SyncedLayout, sync_parents};
+use super::file::{Aligned, Handle, open_direct, with_descriptor};
 use super::owner;
 use crate::config::{Config, NodeConfig};
 use crate::error::{Error, Result};

@@ -314,9 +314,7 @@ fn a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_re
     let write = || Op::Write { offset: 0, data: vec![1; ALIGN], sync: true };
     let read = || Op::Read { offset: 0, len: ALIGN };
     for (file, holds_role) in [(File::Segment(0), false), (File::Segment(0), true), (File::Views(0), false)] {
-        for (spoil, op) in
-            SPOILERS.into_iter().flat_map(|spoil| [write(), read()].map(|op| (spoil, op)))
-        {
+        for (spoil, op) in SPOILERS.into_iter().flat_map(|spoil| [write(), read()].map(|op| (spoil, op))) {
             let dir = tempfile::tempdir().unwrap();
             let mut rig = Rig::new(dir.path());
             rig.disk.set_holds_role(holds_role);

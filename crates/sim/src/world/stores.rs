@@ -12,10 +12,10 @@ use std::time::Duration;
 const PAUSE_STEP: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
-pub(super) struct Stores(BTreeMap<StoreId, Store>);
+pub(super) struct Stores(BTreeMap<StoreId, SimStore>);
 
 #[derive(Default)]
-struct Store {
+struct SimStore {
     disk: Disk,
     sealed_before: ViewId,
 }
@@ -71,7 +71,7 @@ impl<B: Body> World<B> {
         }
         self.note(id, format_args!("!! its store is put back, with {} bytes", files.bytes()));
         let store = self.store_mut(id);
-        *store = Store::default();
+        *store = SimStore::default();
         store.disk.replace(files);
     }
 
@@ -111,7 +111,7 @@ impl<B: Body> World<B> {
         &mut self.store_mut(id).disk
     }
 
-    fn store_mut(&mut self, id: NodeId) -> &mut Store {
+    fn store_mut(&mut self, id: NodeId) -> &mut SimStore {
         let place = u64::from(self.member(id).site) << 16 | u64::from(self.member(id).rack);
         self.stores.0.entry(place).or_default()
     }
@@ -185,7 +185,7 @@ impl<B: Body> World<B> {
             return self.machines[usize::from(id.0)].disk.apply(file, op, &mut self.rng);
         }
         let (trouble, mut rng) = (self.machine(id).disk.trouble, self.rng.fork());
-        let Store { disk, sealed_before } = self.store_mut(id);
+        let SimStore { disk, sealed_before } = self.store_mut(id);
         match op {
             Op::Survey { seals_before, lists_segments } => {
                 *sealed_before = seals_before.max(*sealed_before);

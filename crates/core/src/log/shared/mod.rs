@@ -12,4 +12,4 @@ mod reader;
 mod walk;
 
 pub(super) use keeper::Keeper;
-pub(super) use reader::{Offer, StoreNews, StoreReader};
+pub(super) use reader::{SeatOffer, StoreNews, StoreReader};

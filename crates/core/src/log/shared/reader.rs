@@ -7,7 +7,7 @@
 //! start finds that again, and the right store can still be put in its place.
 
 use super::layout::{Bookmark, Bookmarks, MOST_BOOKMARKS, StoreMark};
-use super::walk::Walk;
+use super::walk::PackWalk;
 use crate::context::Context;
 use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, Tenure};
 use crate::types::planted::Bug;
@@ -16,25 +16,25 @@ use crate::types::{Epoch, Rare, ViewId};
 
 #[derive(Default)]
 pub(in crate::log) struct StoreReader {
-    followed: Vec<Followed>,
+    followed: Vec<FollowedTenure>,
     serial: u64,
     /// The member has sealed all before it.
     view: ViewId,
     /// Whether the tenure's marks have been found in this member's own store.
-    offer: Option<(Offer, bool)>,
+    offer: Option<(SeatOffer, bool)>,
     is_due: bool,
-    pass: Option<Pass>,
+    pass: Option<StorePass>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::log) struct Offer {
+pub(in crate::log) struct SeatOffer {
     pub tenure: Tenure,
     pub seat: u16,
     pub quorum: u16,
     pub from: Epoch,
 }
 
-struct Followed {
+struct FollowedTenure {
     bookmark: Bookmark,
     /// This process has listed all before it. `None` until its first pass.
     next: Option<Epoch>,
@@ -49,14 +49,14 @@ enum Harm {
     BookmarkIsOld,
 }
 
-struct Pass {
+struct StorePass {
     /// As they were when it began.
     view: ViewId,
-    offer: Option<Offer>,
+    offer: Option<SeatOffer>,
     survey: Option<OpId>,
     /// The next bookmark to look at, or the one that is walked.
     at: usize,
-    walk: Option<Walk>,
+    walk: Option<PackWalk>,
     news: StoreNews,
 }
 
@@ -86,8 +86,11 @@ pub(in crate::log) struct FoundSlice {
 
 impl StoreReader {
     pub fn new(Bookmarks { serial, all }: Bookmarks) -> StoreReader {
-        let followed =
-            Vec::from_iter(all.into_iter().map(|bookmark| Followed { bookmark, next: None, harm: None }));
+        let followed = Vec::from_iter(all.into_iter().map(|bookmark| FollowedTenure {
+            bookmark,
+            next: None,
+            harm: None,
+        }));
         StoreReader { is_due: !followed.is_empty(), followed, serial, ..StoreReader::default() }
     }
 
@@ -142,13 +145,13 @@ impl StoreReader {
         self.is_due = true;
     }
 
-    pub fn set_offer(&mut self, offer: Option<Offer>) {
+    pub fn set_offer(&mut self, offer: Option<SeatOffer>) {
         self.offer = offer.map(|offer| (offer, false));
         self.follow();
     }
 
     /// An offer that a pass has confirmed.
-    pub fn offer(&self) -> Option<Offer> {
+    pub fn offer(&self) -> Option<SeatOffer> {
         self.offer.and_then(|(offer, is_confirmed)| is_confirmed.then_some(offer))
     }
 
@@ -159,10 +162,10 @@ impl StoreReader {
     }
 
     /// Only between passes, and if there is [room](StoreReader::has_room).
-    pub fn add_bookmark(&mut self, cx: &Context, Offer { tenure, seat, quorum, from }: Offer) {
+    pub fn add_bookmark(&mut self, cx: &Context, SeatOffer { tenure, seat, quorum, from }: SeatOffer) {
         let from = if cx.planted(Bug::ListBeforeBookmark) { Epoch(0) } else { from };
         let bookmark = Bookmark { tenure, seat, quorum, from, newest: None, is_open: true };
-        self.followed.push(Followed { bookmark, next: Some(from), harm: None });
+        self.followed.push(FollowedTenure { bookmark, next: Some(from), harm: None });
     }
 
     /// The member holds all that it needs, with whatever the store has lost.
@@ -199,7 +202,7 @@ impl StoreReader {
         let survey =
             cx.store.map(|_| cx.disk(File::Store, Op::Survey { seals_before, lists_segments: false }));
         let (view, offer) = (self.view, self.offer.map(|(offer, _)| offer));
-        self.pass = Some(Pass { view, offer, survey, at: 0, walk: None, news: StoreNews::default() });
+        self.pass = Some(StorePass { view, offer, survey, at: 0, walk: None, news: StoreNews::default() });
         true
     }
 
@@ -231,7 +234,7 @@ impl StoreReader {
             followed.finish(cx, pass.walk.take()?, is_over, &mut pass.news);
             pass.at += 1;
         }
-        let Pass { offer, news, .. } = self.pass.take()?;
+        let StorePass { offer, news, .. } = self.pass.take()?;
         if let Some((current, is_confirmed)) =
             self.offer.as_mut().filter(|(current, _)| Some(*current) == offer)
         {
@@ -241,18 +244,18 @@ impl StoreReader {
     }
 }
 
-impl Followed {
-    fn walk(&self, marks: &[StoreMark], mut progress: Progress) -> Walk {
+impl FollowedTenure {
+    fn walk(&self, marks: &[StoreMark], mut progress: Progress) -> PackWalk {
         let Bookmark { tenure, from, newest, is_open, .. } = self.bookmark;
         let mark = marks.iter().find(|mark| mark.tenure == tenure);
         mark.into_iter().for_each(|mark| progress.merge(mark.progress));
         let log_start = if tenure.view <= progress.view { progress.log_start } else { Epoch(0) };
         let last = if is_open && self.harm.is_none() { ENDLESS } else { self.bookmark.reached() };
         let wanted = Span { first: self.next.unwrap_or(from).max(log_start), last };
-        Walk::new(tenure, wanted, mark, newest, is_open && self.next.is_none())
+        PackWalk::new(tenure, wanted, mark, newest, is_open && self.next.is_none())
     }
 
-    fn finish(&mut self, cx: &mut Context, mut walk: Walk, is_over: bool, news: &mut StoreNews) {
+    fn finish(&mut self, cx: &mut Context, mut walk: PackWalk, is_over: bool, news: &mut StoreNews) {
         if let Some(harm) = self.find_harm(cx, &walk, &news.marks).filter(|_| self.harm.is_none()) {
             cx.reached(Rare::StoreIsNotAsBookmarked);
             (self.harm, news.has_found_harm) = (Some(harm), true);
@@ -287,7 +290,7 @@ impl Followed {
         }
     }
 
-    fn find_harm(&self, cx: &Context, walk: &Walk, marks: &[StoreMark]) -> Option<Harm> {
+    fn find_harm(&self, cx: &Context, walk: &PackWalk, marks: &[StoreMark]) -> Option<Harm> {
         let Bookmark { tenure, seat, newest, is_open, .. } = self.bookmark;
         let stamp = walk.roster.as_ref().and_then(|roster| roster.get(usize::from(seat)));
         let is_first_look = is_open && self.next.is_none() && !cx.planted(Bug::TrustOldBookmark);

@@ -7,7 +7,7 @@ use crate::types::recovery_point::{Span, ViewTag};
 use crate::types::{Epoch, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) struct Walk {
+pub(super) struct PackWalk {
     tenure: Tenure,
     wanted: Span,
     pub tag: Option<ViewTag>,
@@ -22,7 +22,7 @@ pub(super) struct Walk {
     reading: Option<(OpId, PackPlace)>,
 }
 
-impl Walk {
+impl PackWalk {
     /// It begins at the mark, and at a pack that was seen marked before. The mark itself may not have been durable then.
     pub fn new(
         tenure: Tenure,
@@ -30,9 +30,9 @@ impl Walk {
         mark: Option<&StoreMark>,
         seen: Option<PackPlace>,
         needs_roster: bool,
-    ) -> Walk {
+    ) -> PackWalk {
         let seen = seen.filter(|place| wanted.contains(place.epoch));
-        let mut walk = Walk {
+        let mut walk = PackWalk {
             tenure,
             wanted,
             tag: mark.map(|mark| mark.tag),

@@ -6,7 +6,7 @@
 use super::record::Key;
 use super::{DiskPlace, FragmentStore, Reading};
 use crate::context::Context;
-use crate::log::shared::{Offer, StoreNews, StoreReader};
+use crate::log::shared::{SeatOffer, StoreNews, StoreReader};
 use crate::types::disk::{File, OpId, Tenure};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{History, LogPosition, RecoveryPoint};
@@ -72,7 +72,7 @@ impl FragmentStore {
         self.sharing.suspect(suspects);
     }
 
-    pub fn set_offer(&mut self, offer: Option<Offer>) {
+    pub fn set_offer(&mut self, offer: Option<SeatOffer>) {
         self.sharing.reader.iter_mut().for_each(|reader| reader.set_offer(offer));
     }
 
