@@ -39,7 +39,7 @@ impl<B: Body> World<B> {
             tables,
         };
         match wreck.salvage(|source, file| {
-            Ok(if kept(file).is_some() { &**stores[source] } else { &disks[source].1 }.read(file))
+            Ok(if kept(file).is_some() { stores[source] } else { &disks[source].1 }.read(file))
         }) {
             Ok(salvaged) => Some(salvaged),
             Err(SalvageError::NoHistory) => None,
