@@ -646,6 +646,8 @@ A second reader judged these from the diffs alone.
 |---|---|---|
 | `a_dropped_collection_leaves_no_part_even_if_all_nodes_crash` | It counts the parts around its aborted `clear` before it fills the map, and not after. [A map's last splits](tables.md#splits-that-are-put-off) may now come after the write that asked for them, and changed the count | The same: the `clear` is of a queue |
 
+`ten_times_the_undeclared_keys_take_ten_times_the_work` now writes in the transaction that must be too large, since one that only reads [may have more keys](tables.md#large-queries). A new test has that bound.
+
 ## A second reader on the salvage by checksums, the closes and the databases
 | Test | Verdict |
 |---|---|

@@ -48,6 +48,18 @@ A split needs the leaf's parent and a new name. Its writer has read the leaf by 
 Now a leaf of a table or a map may grow to four times its size. The writer that takes it past each further kilobyte asks its own node for a split, which declares its parts, and so loses nothing. The stored form is the same.
 A request that is lost is made again by a later writer. Redis's commands and procedures still split at once.
 
+## Large queries
+A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may now also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
+
+**Any size was not built.** A run that [reads on](reading-on.md) may have to take a turn on all that it has read: if it meets an expired key, or its snapshot ends. Beyond what a turn holds it could only start over, with no bound on its retries.
+Larger tables are read in pages with `after`, or in one state with [`snapshot_of`](../docs/feed.md).
+
+A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
+
+## JSON
+A Redis client gets the feed's JSON, which loses kinds: a NaN and a string look alike. So a write is read by the old value. What is unchanged stays as it was stored, and the rest must have the same fields and kinds.
+That is less than we wanted, which was to refuse all that a library could not read back. An enum's variants and an integer's width are only in the user's program. To store a type with each table would close that, and is not built. Nor are an export and an import.
+
 ## How we know
 - A model test runs writes, batches, all forms of query, a drop and a build of an index, copies and the collector against a `BTreeMap`, through stale hints, with splits that come late or never.
 - `harbor sim --collections` has a table in seeds 300 to 499 of each 500. Its clients keep copies of the rows under plain keys, race for a free berth and for unique seals, and rebuild an index, under the usual faults. No part may be left.

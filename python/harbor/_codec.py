@@ -23,6 +23,7 @@ import msgspec
 
 from ._compare import SCALARS, field_getter, is_same
 from ._errors import EncodingError
+from ._models import dump, validate
 from ._native import AMBIGUOUS, Stored, may_have_stored
 
 T = TypeVar("T")
@@ -271,7 +272,7 @@ def _shapes(kind: Any) -> list[tuple[set[str], set[str]]]:
 
 def _takes(plain: Any, kind: Any) -> bool:
     with suppress(msgspec.ValidationError):
-        msgspec.convert(plain, kind, builtin_types=_BINARY)
+        msgspec.convert(plain, kind, builtin_types=_BINARY, dec_hook=validate)
         return True
     return False
 
@@ -295,14 +296,14 @@ def _depends_on_fold(time: Any) -> bool:
 
 def convert(plain: Any, kind: Any, strict: bool = True) -> Any:
     try:
-        return msgspec.convert(plain, kind, builtin_types=_BINARY, strict=strict)
+        return msgspec.convert(plain, kind, builtin_types=_BINARY, strict=strict, dec_hook=validate)
     except (msgspec.MsgspecError, TypeError) as problem:
         raise Misfit(problem) from None
 
 
 def to_plain(value: Any) -> Any:
     try:
-        return msgspec.to_builtins(value, builtin_types=_BINARY)
+        return msgspec.to_builtins(value, builtin_types=_BINARY, enc_hook=dump)
     except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
         raise Misfit(problem) from None
 

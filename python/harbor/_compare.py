@@ -10,6 +10,8 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from typing import Any
 
+from ._models import is_model
+
 SCALARS = frozenset({type(None), bool, int, float, str, bytes})
 _MISSING = object()
 
@@ -88,6 +90,8 @@ def field_getter(kind: Any) -> Callable[[Any], list[Any]] | None:
         names = [*kind.__struct_fields__]
     elif hasattr(kind, "__attrs_attrs__"):
         names = [field.name for field in kind.__attrs_attrs__]
+    elif is_model(kind):
+        names = [*kind.model_fields, "__pydantic_extra__", "__pydantic_private__"]
     else:
         return None
     return lambda record: [getattr(record, name, _MISSING) for name in names]

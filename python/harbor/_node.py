@@ -193,7 +193,7 @@ class Harbor:
         """The keys that begin with `prefix`, with values of `type`, as for an `Object`. Use `for`, or `async for`.
 
         It has every key that exists throughout the walk, but is not one consistent state.
-        It reads all keys, whatever the prefix, and locks none.
+        The cluster looks at all keys, sends only those, and locks none.
         """
         start = partial(self._node.walk, key_bytes(prefix), is_snapshot=False)
         return Scan(start, lambda key: Codec(key, type, upgrade_from, or_unchecked))

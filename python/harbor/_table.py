@@ -10,6 +10,7 @@ from . import _native
 from ._codec import Codec, Misfit, Upgrades, store, to_plain
 from ._errors import EncodingError
 from ._keys import KeyCodec
+from ._models import is_model, stored_fields
 from ._tx import Tx
 from ._values import Named
 
@@ -19,6 +20,7 @@ U = TypeVar("U")
 
 # As they are stored, equal values of these may differ, or sort in the wrong order.
 _UNSORTED = inspect.DecimalType, inspect.TimeDeltaType, inspect.SetType, inspect.FrozenSetType
+_PYDANTICS_TIMES = "AwareDatetime", "NaiveDatetime", "PastDatetime", "FutureDatetime"
 
 
 @dataclass(frozen=True)
@@ -266,8 +268,7 @@ def _for_rows(index: Index, rows: Any) -> Index:
     for path in index.fields:
         kinds = [*_alternatives(inspect.type_info(rows))]
         for name in path.split("."):
-            fields = (field for kind in kinds for field in getattr(kind, "fields", ()))
-            kinds = [it for field in fields if field.encode_name == name for it in _alternatives(field.type)]
+            kinds = [it for kind in kinds for field in _field(kind, name) for it in _alternatives(field)]
         if any(isinstance(kind, inspect.DateTimeType) for kind in kinds):
             times.add(path)
         for kind in kinds:
@@ -281,12 +282,22 @@ def _for_rows(index: Index, rows: Any) -> Index:
     return replace(index, times=[*times])
 
 
+def _field(record: inspect.Type, name: str) -> list[inspect.Type]:
+    """The type of the field that is stored under this name, if it has one."""
+    if isinstance(record, inspect.CustomType) and is_model(record.cls):
+        fields = stored_fields(record.cls)
+        return [inspect.type_info(fields[name])] if name in fields else []
+    return [field.type for field in getattr(record, "fields", ()) if field.encode_name == name]
+
+
 def _alternatives(kind: inspect.Type) -> Iterator[inspect.Type]:
     if isinstance(kind, inspect.Metadata):
         yield from _alternatives(kind.type)
     elif isinstance(kind, inspect.UnionType):
         for alternative in kind.types:
             yield from _alternatives(alternative)
+    elif isinstance(kind, inspect.CustomType) and kind.cls.__name__ in _PYDANTICS_TIMES:
+        yield inspect.DateTimeType()
     else:
         yield kind
 

@@ -31,8 +31,8 @@ class Named:
 class Object(Named, Generic[T]):
     """A key, and the type of what is stored under it.
 
-    The type may be `int`, `float`, `bool`, `str`, `bytes`, a dataclass, an enum, or lists, tuples, sets, dicts and
-    unions of those. With no type, values are plain data, as in JSON.
+    The type may be `int`, `float`, `bool`, `str`, `bytes`, a dataclass, a Pydantic model, an enum, or lists, tuples, sets,
+    dicts and unions of those. With no type, values are plain data, as in JSON.
 
     A `get` succeeds only if writing the value back would keep all that is stored, and a `set` only if a `get` would
     return an equal value. Otherwise they raise `EncodingError`. So a type may gain a field that has a default, and

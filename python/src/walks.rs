@@ -36,18 +36,16 @@ impl Walker {
     pub fn start(harbor: Harbor, prefix: Vec<u8>, is_snapshot: bool) -> std::io::Result<Walker> {
         let (requests, received) = mpsc::channel();
         std::thread::Builder::new().name("harbor-scan".into()).spawn(move || {
-            let (mut snapshot, mut cursor) = (is_snapshot.then(|| harbor.snapshot()), Some(0));
+            let (mut snapshot, mut cursor) =
+                (is_snapshot.then(|| harbor.snapshot_by_prefix(&prefix)), Some(0));
             let mut read = |count| match &mut snapshot {
                 Some(snapshot) => snapshot.next_page(count),
                 None => {
-                    let page = harbor.scan(cursor.take()?, count);
+                    let page = harbor.scan_by_prefix(&prefix, cursor.take()?, count);
                     Some(page.inspect(|page| cursor = page.cursor).map(|page| page.entries))
                 }
             };
-            let wanted = |mut page: Vec<Entry>| {
-                page.retain(|entry| entry.key.starts_with(&prefix));
-                page.into_iter().map(|entry| Listed(entry.into())).collect()
-            };
+            let wanted = |page: Vec<Entry>| page.into_iter().map(|entry| Listed(entry.into())).collect();
             let mut ahead = VecDeque::new();
             for request in received {
                 match request {

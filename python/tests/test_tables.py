@@ -9,6 +9,7 @@ from decimal import Decimal
 from typing import Any
 
 import pytest
+import yard as example
 
 import harbor
 from harbor import Harbor, Index, Map, Table, Tx
@@ -158,6 +159,11 @@ def test_an_index_is_built_and_dropped_while_others_write(cluster: list[Harbor])
         writer.join()
     rows, by_due = cluster[0].atomically(lambda tx: (yard.range().rows(tx), yard.by("by due").rows(tx)))
     assert by_due == sorted(rows, key=lambda pair: pair[1].due)
+
+
+def test_the_yard_of_the_examples_agrees_with_its_log(capsys: pytest.CaptureFixture[str]) -> None:
+    example.main()
+    assert capsys.readouterr().out.count("leaves B07") == 3
 
 
 def test_a_query_of_more_rows_than_a_transaction_has_keys(node: Harbor) -> None:

@@ -23,6 +23,7 @@ pub use crate::encoding::age::Age;
 pub use crate::encoding::database::{Database, REDIS_RESERVED};
 pub use crate::encoding::keys::REDIS_RECEIPTS;
 pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
+pub use crate::feed::records::{JsonQuery, JsonTable, edited, to_json};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use crate::net::Strangers;

@@ -35,7 +35,7 @@ pub const MAX_BUSY_BODIES: usize = 32;
 pub const FREE_CONFIRMATIONS: u32 = 8;
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
-/// The most keys that one transaction may use.
+/// The most keys that one transaction may use. One that writes nothing may discover as many more as it may have parts.
 pub const MAX_OBJECTS: usize = 10_000;
 /// With those that Harbor may add: a token's receipt, the marker of a restore, and the texts of scripts.
 pub const MAX_KEYS: usize = MAX_OBJECTS + 64;

@@ -20,6 +20,8 @@ pub struct Appraiser {
     pub date: fn() -> i64,
     /// A value without what ends before this date. `None` if nothing does.
     pub expire: fn(&[u8], i64) -> Option<Value>,
+    /// Whether a walk for the names that begin with a prefix, which comes last, needs this object.
+    pub is_named: fn(ObjectId, &[u8], &[u8]) -> bool,
     pub describe: Describer,
 }
 
@@ -58,6 +60,7 @@ impl Default for Appraiser {
             id_keys: IdKeys::NONE,
             date: || 0,
             expire: |_, _| None,
+            is_named: |object, _, prefix| object.0.to_be_bytes().starts_with(prefix),
             describe: |_, _, _, notes| notes.add(NoteSubject::Unknown, &[]),
         }
     }

@@ -51,6 +51,8 @@ pub struct Page {
 /// ends it with [`Error::SnapshotLost`]. A cell has 16 at once, and the first page of any other waits.
 pub struct Snapshot {
     harbor: Harbor,
+    /// Of the keys that it lists.
+    prefix: Vec<u8>,
     next: Option<Scan>,
     listing: Listing,
     position: Option<FeedPosition>,
@@ -144,6 +146,17 @@ impl Harbor {
         self.scan_of(Database::SHARED, cursor, count)
     }
 
+    /// As [`Harbor::scan`], of the keys that begin with `prefix`. The homes still look at about `count` keys for each page,
+    /// but send only those.
+    pub fn scan_by_prefix(&self, prefix: impl AsRef<[u8]>, cursor: u64, count: usize) -> Result<Page> {
+        let (prefix, listing) = (prefix.as_ref(), Listing::Values(Database::SHARED));
+        let scan = Scan::ByPrefix { prefix: prefix.into(), cursor, of_snapshot: false };
+        let page = self.page(scan, count.max(1), listing)?;
+        let mut entries = listing.entries(&self.runtime().hasher, &page)?;
+        entries.retain(|entry| entry.key.starts_with(prefix));
+        Ok(Page { entries: without_expired(self, entries, unix_millis())?, cursor: page.cursor })
+    }
+
     pub(crate) fn scan_of(&self, database: Database, cursor: u64, count: usize) -> Result<Page> {
         let page = self.live_page(cursor, count, Listing::Values(database))?;
         Ok(Page { entries: without_expired(self, page.entries, unix_millis())?, ..page })
@@ -164,6 +177,13 @@ impl Harbor {
         Snapshot::new(self, Listing::Values(Database::SHARED))
     }
 
+    /// As [`Harbor::snapshot`], of the keys that begin with `prefix`. The homes send only those, so a page may be empty.
+    pub fn snapshot_by_prefix(&self, prefix: impl AsRef<[u8]>) -> Snapshot {
+        let mut snapshot = self.snapshot();
+        snapshot.prefix = prefix.as_ref().into();
+        snapshot
+    }
+
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
         let page = self.page(Scan::Live { cursor }, count.max(1), listing)?;
         Ok(Page { entries: listing.entries(&self.runtime().hasher, &page)?, cursor: page.cursor })
@@ -180,7 +200,9 @@ impl Harbor {
             self.check_for_restore(Duration::MAX)?;
             let page = self.ask_for_page(&scan, count)?;
             // A question outlasts its view, so the answer may be from the middle of a restore.
-            if !alert.is_raised() || matches!(scan, Scan::SnapshotFrom { .. }) {
+            if !alert.is_raised()
+                || matches!(scan, Scan::SnapshotFrom { .. } | Scan::ByPrefix { of_snapshot: true, .. })
+            {
                 return Ok(page);
             }
             if let (Scan::Snapshot | Scan::Survey, Some(cursor)) = (&scan, page.cursor) {
@@ -245,7 +267,14 @@ impl Iterator for Snapshot {
 
 impl Snapshot {
     pub(crate) fn new(harbor: &Harbor, listing: Listing) -> Snapshot {
-        Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing, position: None, ahead: None }
+        Snapshot {
+            harbor: harbor.clone(),
+            prefix: Vec::new(),
+            next: Some(Scan::Snapshot),
+            listing,
+            position: None,
+            ahead: None,
+        }
     }
 
     /// Its place in the [feed](crate::feed): it has every commit up to there, and none after. This blocks if no page has come yet.
@@ -265,6 +294,7 @@ impl Snapshot {
         let scan = self.next.take()?;
         let page = match (&scan, self.listing) {
             (Scan::Snapshot, Listing::Values(_)) => self.first_unexpired_page(count),
+            (&Scan::SnapshotFrom { cursor }, _) => self.page_from(cursor, count),
             _ => self.harbor.page(scan, count, self.listing),
         };
         Some(page.and_then(|page| {
@@ -272,19 +302,27 @@ impl Snapshot {
                 self.position = Some(next);
             }
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
-            self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())
+            let mut entries =
+                self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())?;
+            entries.retain(|entry| entry.key.starts_with(&self.prefix));
+            Ok(entries)
         }))
     }
 
     fn first_unexpired_page(&self, count: usize) -> Result<scan::Page> {
         loop {
             let cursor = self.harbor.unexpired_page(&Scan::Survey)?.cursor.ok_or(Error::SnapshotLost)?;
-            match self.harbor.page(Scan::SnapshotFrom { cursor }, count, self.listing) {
+            match self.page_from(cursor, count) {
                 // Nobody has seen any of it.
                 Err(Error::SnapshotLost) => {}
                 page => return page,
             }
         }
+    }
+
+    fn page_from(&self, cursor: u64, count: usize) -> Result<scan::Page> {
+        let scan = Scan::ByPrefix { prefix: self.prefix[..].into(), cursor, of_snapshot: true };
+        self.harbor.page(scan, count, self.listing)
     }
 
     fn end(&mut self) {
@@ -303,6 +341,27 @@ impl Drop for Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_homes_send_only_the_keys_that_have_the_prefix() {
+        let dir = tempfile::tempdir().unwrap();
+        let (harbor, long) = (Harbor::open(dir.path()).unwrap(), "x".repeat(300));
+        let keys = Vec::from_iter(
+            (0..3000).map(|n| format!("ship {n}")).chain(["a", "b"].map(|end| long.clone() + end)),
+        );
+        harbor.atomically(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, "1"))).unwrap();
+        let scan = Scan::ByPrefix { prefix: b"ship 299"[..].into(), cursor: 0, of_snapshot: false };
+        assert_eq!(harbor.page(scan, 10_000, Listing::Everything).unwrap().objects.len(), 11);
+        for (prefix, expected) in [("ship 299".into(), 11), (long + "a", 1), (String::new(), 3002)] {
+            let (mut listed, mut cursor) = (0, Some(0));
+            while let Some(from) = cursor {
+                let page = harbor.scan_by_prefix(&prefix, from, 500).unwrap();
+                (listed, cursor) = (listed + page.entries.len(), page.cursor);
+            }
+            let in_snapshot = harbor.snapshot_by_prefix(&prefix).flat_map(Result::unwrap).count();
+            assert_eq!((listed, in_snapshot), (expected, expected));
+        }
+    }
 
     #[test]
     fn a_key_that_was_renewed_after_its_page_is_listed_and_spared() {

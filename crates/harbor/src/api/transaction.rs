@@ -291,6 +291,7 @@ impl<'a> Transaction<'a> {
         }
         let may_write = self.node.guest.as_ref().map(|terms| terms.may_write.clone());
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
+        let may_read_more_keys = self.declared.len() <= most_objects + self.parts;
         // The library's own may wait for the marker alone.
         let hidden = if self.is_exempt { 0 } else { self.hidden };
         let (waits_until, losses) = (self.waits_until, Losses::default());
@@ -342,7 +343,7 @@ impl<'a> Transaction<'a> {
                     if reads_marker || late > 0 {
                         check_marker(tx)?;
                     }
-                    tx.most_keys = most_objects + late;
+                    (tx.most_keys, tx.may_read_more_keys) = (most_objects + late, may_read_more_keys);
                     tx.body_type = std::any::Any::type_id(&body);
                     tx.restore_alert = if reads_marker || late > 0 { None } else { alert.clone() };
                     tx.later_splits = Some(Vec::new());

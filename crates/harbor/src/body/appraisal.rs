@@ -4,18 +4,33 @@ use super::describe::describe;
 use crate::encoding::database::Database;
 use crate::encoding::envelope::{Envelope, unix_millis};
 use crate::encoding::keys::{self, Hasher, Key};
+use crate::encoding::marker::MARKER;
 use crate::error::Result;
 use crate::tree::{garbage, is_large};
 use harbor_core::memory::{Appraisal, Appraiser, IdKeys, LONG_PAST};
 use harbor_core::{ObjectId, Value};
 
 /// For a cluster that can hold no bad objects.
-pub const APPRAISER: Appraiser =
-    Appraiser { appraise, sift: |_, _, _| None, id_keys: IdKeys::NONE, date: unix_millis, expire, describe };
+pub const APPRAISER: Appraiser = Appraiser {
+    appraise,
+    sift: |_, _, _| None,
+    id_keys: IdKeys::NONE,
+    date: unix_millis,
+    expire,
+    is_named,
+    describe,
+};
 
 /// It counts only what a read would find.
 pub(crate) fn appraiser(hasher: &Hasher) -> Appraiser {
     Appraiser { sift, id_keys: IdKeys(hasher.keys()), ..APPRAISER }
+}
+
+/// A restore's marker goes with any prefix, for a walk must fail if it meets one.
+fn is_named(_: ObjectId, bucket: &[u8], prefix: &[u8]) -> bool {
+    keys::entries(bucket)
+        .flatten()
+        .any(|(key, ..)| if key.hidden { key == MARKER } else { key.name.starts_with(prefix) })
 }
 
 fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {

@@ -195,7 +195,7 @@ impl Tx {
                 |envelope: Envelope| envelope.expires.is_some_and(|at| at == *expires || at == LONG_PAST);
             // These fail only if the run is abandoned.
             if matches!(self.read(key, Mode::Write), Ok(Some((envelope, _))) if is_met(envelope)) {
-                _ = self.write(key, None);
+                _ = self.delete_met(key);
             }
         }
         // Even one that has been written since: the next rollback may undo that.
@@ -283,7 +283,13 @@ impl Tx {
             return Ok(());
         }
         self.expiry.met.push((key.name.into(), expires));
-        self.write(key, None)
+        self.delete_met(key)
+    }
+
+    /// That is no write of the body's.
+    fn delete_met(&mut self, key: Key) -> Result<()> {
+        let may_read_more_keys = self.may_read_more_keys;
+        self.write(key, None).map(|()| self.may_read_more_keys = may_read_more_keys)
     }
 
     /// Verifies this key, and all others at hand that have expired by `now`. Returns how far it has set the clock back.

@@ -49,7 +49,7 @@ fn of_edit(edit: &Edit) -> Value {
     }
 }
 
-fn of_key(key: &AnyKey) -> Value {
+pub(super) fn of_key(key: &AnyKey) -> Value {
     match key {
         AnyKey::Bool(flag) => (*flag).into(),
         AnyKey::Int(number) => integer(*number),
@@ -60,7 +60,7 @@ fn of_key(key: &AnyKey) -> Value {
     }
 }
 
-fn of_item(item: &Item) -> Value {
+pub(super) fn of_item(item: &Item) -> Value {
     match item.kind {
         Kind::String => text(&item.bytes),
         Kind::Bytes => binary(&item.bytes),
@@ -68,7 +68,7 @@ fn of_item(item: &Item) -> Value {
     }
 }
 
-fn of_cbor(value: &Cbor) -> Value {
+pub(super) fn of_cbor(value: &Cbor) -> Value {
     match value {
         Cbor::Integer(number) => integer((*number).into()),
         Cbor::Bytes(bytes) => binary(bytes),

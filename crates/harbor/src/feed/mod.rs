@@ -26,6 +26,7 @@ mod change;
 pub(crate) mod json;
 pub(crate) mod policy;
 mod reader;
+pub(crate) mod records;
 mod state;
 
 pub use crate::tree::End;

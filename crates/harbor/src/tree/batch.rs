@@ -1,9 +1,9 @@
 //! Changing many entries of a map at once. Each leaf is rewritten once, and all that split share one trip.
 
 use super::map::RawMap;
-use super::node::Node;
-use super::parts::{Parts, TOP};
-use super::path::Target;
+use super::node::{INNER_BYTES, Node};
+use super::parts::{PartId, Parts, TOP, fresh_number};
+use super::path::{Step, Target};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use harbor_core::client::Mode;
@@ -32,12 +32,15 @@ impl RawMap {
             return Ok(growth);
         }
         self.prefetch_paths(parts, &keys, Mode::Write)?;
-        let (mut planned, mut names) = (Vec::new(), Vec::new());
+        let (mut planned, mut names, mut splits) = (Vec::new(), Vec::new(), Vec::new());
         for (number, leaf, group) in self.leaves_of(parts, &changes, |change| change.0, Mode::Write)? {
             let new = changed(&leaf, group);
+            let before = names.len();
             names.extend(self.0.names_for(number, &new).map(|name| (name, Mode::Write)));
+            splits.extend((names.len() > before).then_some((group[0].0, names.len() - before)));
             planned.extend((new.bytes != leaf.bytes).then_some((group, leaf, new)));
         }
+        names.extend(self.names_for_parents(parts, &splits)?);
         parts.prefetch_new_parts(&names)?;
         for (group, seen, new) in planned {
             let (path, leaf) = self.0.find(parts, Target::Key(group[0].0), Mode::Write)?;
@@ -47,6 +50,29 @@ impl RawMap {
             self.replace_leaf(parts, path, leaf, new)?;
         }
         Ok(growth)
+    }
+
+    /// The names that inner nodes are likely to give out, if the leaves of these keys each gain so many siblings.
+    fn names_for_parents(
+        &self,
+        parts: &mut dyn Parts,
+        splits: &[(&[u8], usize)],
+    ) -> Result<Vec<(PartId, Mode)>> {
+        let mut parents = BTreeMap::new();
+        for &(key, siblings) in splits {
+            if let Some(Step { number, node, .. }) =
+                self.0.find(parts, Target::Key(key), Mode::Write)?.0.steps.pop()
+            {
+                parents.entry(number).or_insert((node, 0)).1 += siblings;
+            }
+        }
+        let names = parents.into_iter().flat_map(|(number, (node, added))| {
+            let size = node.size() + added * node.size() / node.len().max(1);
+            // Its entries' sizes are only a guess, and a top gives out one more.
+            let count = if size > INNER_BYTES * 9 / 10 { size / INNER_BYTES + 1 } else { 0 };
+            (0..count as u32).map(move |nth| fresh_number(number, node.header.named.wrapping_add(nth)))
+        });
+        Ok(names.map(|number| (self.0.part(number), Mode::Write)).collect())
     }
 
     /// The values of many keys, with one trip for each level of the tree. The map must be ranked.

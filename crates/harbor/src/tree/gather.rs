@@ -5,13 +5,17 @@
 
 use super::btree::Tree;
 use super::node::Node;
-use super::parts::{PartId, Parts};
+use super::parts::{PartId, Parts, TOP};
 use super::path::{Path, Target};
 use crate::error::Result;
 use harbor_core::client::Mode;
+use std::collections::BTreeMap;
 
 /// A tree is seldom higher than this. If the leaves are still not at hand, they are found as they are used.
 const MOST_TRIPS: usize = 6;
+
+/// A run cannot guess at many more parts than this, since each might be as large as an object can be.
+pub(super) const MOST_GUESSED: usize = 60;
 
 impl Tree {
     /// The leaf that the hints suggest for `key`, or the first node on the way of which they know nothing.
@@ -25,7 +29,20 @@ impl Tree {
         self.part(path.leaf)
     }
 
+    /// All nodes on the way to these sorted keys, as far as the hints know.
+    pub fn hinted_paths(&self, mut keys: &[&[u8]]) -> Vec<(PartId, Mode)> {
+        let (id, mut wanted) = (self.part(TOP).collection(), BTreeMap::new());
+        while let Some(path) = keys.first().and_then(|key| self.guess(Target::Key(key))) {
+            wanted.extend(path.wanted(id, Mode::Read, Mode::Write));
+            let high = path.fences().1;
+            keys = &keys[keys.partition_point(|&key| high.is_empty() || key < high).max(1)..];
+        }
+        wanted.into_iter().collect()
+    }
+
     /// Fetches the leaves of these keys for writing, and mends the hints that lead to them.
+    ///
+    /// They must be at most [`MOST_GUESSED`].
     pub fn gather(&self, parts: &mut dyn Parts, keys: &[&[u8]]) -> Result<()> {
         let mut is_stale = vec![false; keys.len()];
         for _ in 0..MOST_TRIPS {

@@ -32,8 +32,31 @@ fn ten_times_the_undeclared_keys_take_ten_times_the_work() {
         node.internal().counters().objects_handled - before
     });
     assert!(many <= 12 * few, "{few}, and then {many}");
-    let too_many = node.atomically(|tx| sum(tx, 0..2 * MAX_OBJECTS));
+    let too_many = node.atomically(|tx| tx.set_raw("sum", "").and(sum(tx, 0..2 * MAX_OBJECTS)));
     assert!(matches!(too_many, Err(Error::Failed(Failure::TooLarge))), "{too_many:?}");
+}
+
+#[test]
+fn a_transaction_that_writes_nothing_may_read_more_keys() {
+    let cluster = patient_cluster(1);
+    let node = &cluster.nodes[0];
+    let expired = harbor::Envelope { expires: Some(1), ..harbor::Envelope::default() };
+    node.atomically(move |tx| {
+        tx.set_stored(account(3), Some((expired, b"9"))).and(add(tx, &account(49_999), 7))
+    })
+    .unwrap();
+    let query = |keys: usize, writes: bool| {
+        node.transaction().reads([account(0)]).run(move |tx| {
+            tx.get_raw(account(3))?;
+            tx.prefetch((0..keys).map(account), harbor::Mode::Read)?;
+            let sum = sum(tx, 0..keys)?;
+            if writes { add(tx, "sum", sum) } else { Ok(sum) }
+        })
+    };
+    assert_eq!(query(MAX_OBJECTS + harbor::MAX_PARTS, false).unwrap(), 7);
+    for too_many in [query(MAX_OBJECTS + 1, true), query(MAX_OBJECTS + harbor::MAX_PARTS + 100, false)] {
+        assert!(matches!(too_many, Err(Error::Failed(Failure::TooLarge))), "{too_many:?}");
+    }
 }
 
 /// Halfway through it, the last account gains 5 from the first. Returns the sums of both halves.

@@ -45,6 +45,7 @@ pub fn foresee(
             touch(Touch::Length);
             &[]
         }
+        (Kind::Table, command) => return command.starts_with("table."),
         (Kind::SortedSet, command) => {
             let Some(places) = sorted_sets::places(command, &request.args) else { return false };
             places.iter().for_each(|place| touch(Touch::Key(place, mode)));

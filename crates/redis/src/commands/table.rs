@@ -10,8 +10,8 @@ use super::sorted_sets::Extreme::{Max, Min};
 use super::sorted_sets::combine::{self, Use};
 use super::sorted_sets::ranges::{self, By};
 use super::{
-    Command, Control, Handler, Keys, Request, blocking, expiry, hashes, keys, lcs, lists, local, script,
-    sets, sorted_sets, strings, walks,
+    Command, Control, Handler, Keys, Request, blocking, expiry, hashes, keys, lcs, lists, local, records,
+    script, sets, sorted_sets, strings, walks,
 };
 use crate::error::{Outcome, quoted};
 use crate::resp::{Arg, Reply};
@@ -58,6 +58,13 @@ pub static COMMANDS: &[Command] = &[
     command("setrange",      4, ReadWrite, ONE, Data(strings::setrange)),
     command("strlen",        2, ReadOnly,  ONE, Data(strings::strlen)),
     command("substr",        4, ReadOnly,  ONE, Data(strings::getrange)),
+    // The libraries' records and tables
+    command("json.get",     -2, ReadOnly,  ONE, Data(records::json_get)),
+    command("json.set",      4, ReadWrite, ONE, Data(records::json_set)),
+    command("table.del",     3, ReadWrite, ONE, Data(records::table_del)).removing(),
+    command("table.get",     3, ReadOnly,  ONE, Data(records::table_get)),
+    command("table.range",  -2, ReadOnly,  ONE, Data(records::table_range)),
+    command("table.set",     4, ReadWrite, ONE, Data(records::table_set)),
     // Lists
     command("lindex",        3, ReadOnly,  ONE, Data(lists::lindex)),
     command("linsert",       5, ReadWrite, ONE, Data(lists::linsert)),

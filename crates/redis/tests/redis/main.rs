@@ -4,6 +4,7 @@
 mod client;
 mod closing;
 mod cluster;
+mod records;
 mod refusals;
 mod requests;
 mod tampered;

@@ -146,7 +146,10 @@ impl Hub {
             }
             Message::Hub(ToHub::ExpireCalls { .. } | ToHub::Hush { .. }) => return Ok(LARGE_ANSWER_BYTES),
             Message::Log(LogMessage::Scan(Scanning::Ask(question))) => {
-                let prefix = if let Scan::Changes { prefix, .. } = &question.scan { prefix.len() } else { 0 };
+                let prefix = match &question.scan {
+                    Scan::Changes { prefix, .. } | Scan::ByPrefix { prefix, .. } => prefix.len(),
+                    _ => 0,
+                };
                 (question.user, question.charge) =
                     (Some(seat.user), seat.account.charge(MESSAGE_BYTES + prefix))
             }

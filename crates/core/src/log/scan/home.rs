@@ -47,7 +47,10 @@ fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     let Some((objects, next)) = found else {
         return cx.send_now(read.hub, Scanning::Found(Box::new(read), None));
     };
-    read.found.extend(objects.into_iter().filter(|(object, _)| !object.is_internal()));
+    let is_named = cx.settings.appraiser.is_named;
+    read.found.extend(objects.into_iter().filter(|(object, value)| {
+        !object.is_internal() && (read.prefix.is_empty() || is_named(*object, value, &read.prefix))
+    }));
     let (next_shard, room) = (end.0.checked_add(1).map(ObjectId), room(&read));
     if let (None, Some(from), 1.., 1..) = (next, next_shard, room.objects, room.bytes) {
         return cx.send_now(view.home_of(from), Scanning::Read(Box::new(Read { from, ..read })));

@@ -15,6 +15,8 @@ use std::time::Duration;
 /// The most snapshots that one cell may have open, and the most pages that it may have in flight.
 const MAX_SNAPSHOTS: usize = 16;
 const MAX_READS: usize = 16;
+/// The homes are told only so much of a prefix.
+const PREFIX_BYTES: usize = 256;
 /// A snapshot that is left alone for this long is dropped.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(60);
 
@@ -46,7 +48,7 @@ impl Walks {
                 return self.starts.entry(question.user).or_default().push_back((asker, question));
             }
             Scan::Ended { from, before } => Sought::Ended { from, before },
-            Scan::Live { .. } | Scan::SnapshotFrom { .. } => Sought::All,
+            Scan::Live { .. } | Scan::SnapshotFrom { .. } | Scan::ByPrefix { .. } => Sought::All,
             Scan::Changes { .. } => unreachable!("the feed has readers of its own"),
         };
         self.pages.push_back((asker, question, closed.next(), sought));
@@ -114,15 +116,23 @@ impl Walks {
         sought: Sought,
     ) {
         let Question { id, scan, max_objects, .. } = question;
+        let prefix = match &scan {
+            Scan::ByPrefix { prefix, .. } => prefix[..prefix.len().min(PREFIX_BYTES)].to_vec(),
+            _ => Vec::new(),
+        };
         let place = match scan {
             Scan::Live { cursor } if cx.planted(Bug::ScanWithoutEpoch) => {
                 Some((ObjectId(cursor), Epoch(0), None))
             }
-            Scan::Live { cursor } => Some((ObjectId(cursor), open, None)),
-            Scan::SnapshotFrom { cursor } => (self.snapshots.get(&snapshot_of(cursor)))
-                .filter(|snapshot| question.user.is_none() || snapshot.user == question.user)
-                .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
-                .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor)))),
+            Scan::Live { cursor } | Scan::ByPrefix { cursor, of_snapshot: false, .. } => {
+                Some((ObjectId(cursor), open, None))
+            }
+            Scan::SnapshotFrom { cursor } | Scan::ByPrefix { cursor, of_snapshot: true, .. } => {
+                (self.snapshots.get(&snapshot_of(cursor)))
+                    .filter(|snapshot| question.user.is_none() || snapshot.user == question.user)
+                    .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
+                    .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor))))
+            }
             Scan::Ended { .. } => Some((ObjectId(0), open, None)),
             Scan::Snapshot | Scan::Count | Scan::Survey | Scan::Changes { .. } => {
                 unreachable!("a snapshot is begun before it is read")
@@ -142,6 +152,7 @@ impl Walks {
             after,
             snapshot_id,
             sought,
+            prefix,
             found: Vec::new(),
         };
         cx.send_now(view.home_of(from), Scanning::Read(Box::new(read)));

@@ -397,6 +397,8 @@ pub(crate) struct Read {
     /// A home answers once it has applied this epoch.
     pub after: Epoch,
     pub sought: Sought,
+    /// Empty, unless it is of [`Scan::ByPrefix`].
+    pub prefix: Vec<u8>,
     pub snapshot_id: Option<u32>,
     /// By the homes of earlier shards.
     pub found: Vec<(ObjectId, Value)>,

@@ -323,6 +323,17 @@ fn a_write_touches_only_the_leaves_of_the_indexes_that_change() {
 }
 
 #[test]
+fn a_batch_takes_a_few_trips_however_many_leaves_it_checks_and_splits() {
+    let mut world = World::with_indexes([by_owner(), Index::new("seal", ["seal"]).unique()]);
+    for batch in 0..12_u32 {
+        let rows =
+            (3000 * batch..3000 * (batch + 1)).map(|key| (key, Some(row(key.wrapping_mul(0x9e37_79b9)))));
+        world.write(0, &stored(rows)).unwrap();
+        assert!(batch < 2 || world.parts.trips <= 5, "{} trips", world.parts.trips);
+    }
+}
+
+#[test]
 fn a_range_reads_all_its_stripes_in_one_trip() {
     let mut world = World::filled(20_000);
     let newest = Selection { direction: Direction::Backward, limit: 100, ..Selection::of(Some("at".into())) };

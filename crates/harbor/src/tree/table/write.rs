@@ -3,6 +3,7 @@
 use super::RawTable;
 use crate::error::{Error, Result};
 use crate::tree::batch::Changes;
+use crate::tree::gather::MOST_GUESSED;
 use crate::tree::parts::{PartId, Parts};
 use crate::tree::schema::{IndexEntry, MAX_INDEXED_BYTES, StoredIndex, key_in, shown};
 use harbor_core::client::Mode;
@@ -27,9 +28,12 @@ pub(super) struct Edits {
 }
 
 impl RawTable<'_> {
-    /// The leaves that these rows need if they are new.
+    /// The leaves that these rows need if they are new, and few.
     pub fn foresee_new(&self, rows: &Changes) -> Vec<(PartId, Mode)> {
         let mut wanted = Vec::new();
+        if rows.len() * (2 + self.schema.indexes.len()) > MOST_GUESSED {
+            return wanted;
+        }
         for (key, row) in rows.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {
             let entries = self.schema.kept().filter_map(|index| self.schema.entry(index, key, row).ok());
             let entries = entries.chain([self.schema.entry_by_key(key)]);
@@ -102,7 +106,12 @@ impl RawTable<'_> {
             return Ok(());
         }
         keys.sort_unstable();
-        self.tree.0.gather(parts, &keys)?;
+        if keys.len() <= MOST_GUESSED {
+            self.tree.0.gather(parts, &keys)?;
+        } else {
+            parts.prefetch_parts(&self.tree.0.hinted_paths(&keys))?;
+            self.tree.prefetch_paths(parts, &keys, Mode::Write)?;
+        }
         let unique = |entry: &[u8]| self.schema.kept().find(|it| it.number == entry[0] && it.index.is_unique);
         let mut changes = Changes::new();
         for (entry, value) in gone {

@@ -1,0 +1,141 @@
+//! The libraries' records and tables, through the Redis protocol.
+
+use crate::cluster::Cluster;
+use harbor::{Index, Map, Object, Table};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Container {
+    block: String,
+    seal: u32,
+    tonnes: f64,
+    heat: f64,
+    ship: Option<String>,
+    ports: Vec<String>,
+}
+
+fn container(seal: u32) -> Container {
+    let (block, ports) = (format!("B{}", seal % 10), vec!["Oslo".into()]);
+    Container { block, seal, tonnes: 0.1 + 0.2, heat: f64::INFINITY, ship: None, ports }
+}
+
+fn connect(cluster: &Cluster) -> impl FnMut(&[&str]) -> Result<Vec<Value>, String> + use<> {
+    let mut connection =
+        redis::Client::open(format!("redis://{}", cluster.address(0))).unwrap().get_connection().unwrap();
+    move |words| {
+        let texts = redis::cmd(words[0]).arg(&words[1..]).query::<redis::Value>(&mut connection);
+        let texts = match texts.and_then(redis::Value::extract_error).map_err(|error| error.to_string())? {
+            redis::Value::Okay => Vec::new(),
+            redis::Value::Int(number) => vec![number.to_string()],
+            reply => redis::from_redis_value(&reply).unwrap(),
+        };
+        Ok(texts.iter().map(|text| serde_json::from_str(text).unwrap()).collect())
+    }
+}
+
+fn with(row: &Value, field: &str, value: Value) -> String {
+    let mut row = row.clone();
+    row[field] = value;
+    row.to_string()
+}
+
+fn yard(cluster: &Cluster) -> Table<String, Container> {
+    let yard = Table::new("yard")
+        .with_index(Index::new("block", ["block", "seal"]))
+        .with_index(Index::new("seal", ["seal"]).unique());
+    let filled = yard.clone();
+    cluster.nodes[0]
+        .atomically(move |tx| filled.extend(tx, (0..500).map(|n| (format!("C{n:03}"), container(n)))))
+        .unwrap();
+    yard
+}
+
+#[test]
+fn a_record_is_changed_as_json_only_into_one_of_its_shape() {
+    let cluster = Cluster::start(1);
+    let (object, mut ask) = (Object::<Container>::new("box"), connect(&cluster));
+    let stored = object.clone();
+    cluster.nodes[0].atomically(move |tx| tx.set(&stored, &container(7))).unwrap();
+    let old = ask(&["JSON.GET", "box"]).unwrap().remove(0);
+    assert_eq!((&old["seal"], ask(&["JSON.GET", "box", "$"]).unwrap()), (&json!(7), vec![json!([old])]));
+    for (new, says) in [
+        (with(&old, "seal", json!("7")), "`$.seal` must be an integer"),
+        (with(&old, "seal", json!(7.5)), "`$.seal` must be an integer"),
+        (with(&old, "block", Value::Null), "`$.block` must be a string"),
+        (with(&old, "ship", json!(3)), "`$.ship` must stay as it is"),
+        (with(&old, "ports", json!(["Oslo", 3])), "`$.ports[1]` must be a string"),
+        (with(&old, "colour", json!("red")), "must have just the fields"),
+        ("{seal: 7}".into(), "that is not JSON"),
+        ("[".repeat(100_000), "that is not JSON"),
+    ] {
+        let error = ask(&["JSON.SET", "box", "$", &new]).unwrap_err();
+        assert!(error.contains(says), "{error}");
+    }
+    assert!(ask(&["JSON.SET", "crate", "$", "{}"]).unwrap_err().contains("no such key"));
+    assert!(ask(&["JSON.GET", "box", "$.seal"]).unwrap_err().contains("only whole records"));
+    ask(&["JSON.SET", "box", "$", &with(&old, "ports", json!(["Hull", "Riga"]))]).unwrap();
+    let ports = vec!["Hull".into(), "Riga".into()];
+    assert_eq!(
+        cluster.nodes[0].atomically(move |tx| tx.get(&object)).unwrap(),
+        Some(Container { ports, ..container(7) })
+    );
+}
+
+#[test]
+fn a_row_that_is_changed_as_json_has_its_new_place_in_each_index() {
+    let cluster = Cluster::start(1);
+    let (yard, mut ask) = (yard(&cluster), connect(&cluster));
+    let old = ask(&["TABLE.GET", "yard", r#""C017""#]).unwrap().remove(0);
+    assert_eq!(
+        ask(&["TABLE.SET", "yard", r#""C017""#, &with(&old, "block", json!("B3"))]),
+        Ok(vec![json!(0)])
+    );
+    assert_eq!(ask(&["TABLE.SET", "yard", r#""D""#, &with(&old, "seal", json!(500))]), Ok(vec![json!(1)]));
+    assert_eq!(ask(&["TABLE.DEL", "yard", r#""C023""#]), Ok(vec![json!(1)]));
+    assert!(ask(&["TABLE.SET", "yard", r#""E""#, &old.to_string()]).unwrap_err().contains("is unique"));
+    assert!(ask(&["TABLE.SET", "yard", "7", &old.to_string()]).unwrap_err().contains("not of the same kind"));
+    assert!(ask(&["TABLE.GET", "yard", "C017"]).unwrap_err().contains("a string has its quotes"));
+    assert!(ask(&["TABLE.RANGE", "yard", "BY", "ship"]).unwrap_err().contains("no index"));
+
+    let mut keys = |words: &[&str]| {
+        Value::from_iter(ask(&[&["TABLE.RANGE", "yard"], words].concat()).unwrap().into_iter().step_by(2))
+    };
+    assert_eq!(
+        keys(&["BY", "block", "EQUAL", r#""B3""#, "FROM", "13", "BELOW", "43"]),
+        json!(["C013", "C017", "C033"])
+    );
+    assert_eq!(
+        keys(&["BY", "seal", "AFTER", r#""C017""#, &old.to_string(), "REV", "LIMIT", "2"]),
+        json!(["C016", "C015"])
+    );
+    assert_eq!(keys(&["PREFIX", r#""D""#]), json!(["D"]));
+    let found = cluster.nodes[0].atomically(move |tx| yard.by("block").equal("B3").range(14..33).rows(tx));
+    assert_eq!(found.unwrap(), [("C017".into(), Container { block: "B3".into(), ..container(17) })]);
+}
+
+#[test]
+fn a_table_is_copied_renamed_and_watched_as_any_key_is() {
+    let cluster = Cluster::start(1);
+    let (yard, mut client) = (yard(&cluster), cluster.client(0));
+    cluster.nodes[0].atomically(|tx| Map::new("map").insert(tx, &1, &1)).unwrap();
+    client.converse(
+        r#"COPY yard copy -> :1
+        RENAME copy moved -> +OK
+        TABLE.DEL moved "C001" -> :1
+        TABLE.DEL missing 1 -> :0
+        TABLE.RANGE missing BY block -> *[]
+        TABLE.SET missing 1 {} -> -ERR the table "missing": it has no row...
+        TABLE.GET map 1 -> -WRONGTYPE...
+        JSON.GET yard -> -WRONGTYPE...
+        WATCH yard -> +OK"#,
+    );
+    let counts = cluster.nodes[0].atomically(move |tx| {
+        yard.insert(tx, &"C002".into(), &Container { tonnes: 9.0, ..container(2) })?;
+        Ok([
+            yard.by("seal").rows(tx)?.len(),
+            Table::<String, Container>::new("moved").by("seal").rows(tx)?.len(),
+        ])
+    });
+    assert_eq!((counts.unwrap(), &client.exec(&["DEL yard"])[..]), ([500, 499], "*-1"));
+}
