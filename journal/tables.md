@@ -22,7 +22,39 @@ A throw-away trial found what each cause was worth. It had one to six runs of 2 
 Smaller leaves gained nothing.
 
 ## What it costs
-`crates/harbor/examples/table_figures.rs` measures it. In one run of 2 s with 256 writers, three nodes and 200,000 rows, on a busy machine, inserts with two indexes had 0.37 of the rate of plain keys, and changes of other fields 0.94. A range of 100 rows took 0.6 ms, and 1.1 in stripes.
+All of this is from the development profile, on three nodes of one 32-core machine at a load of 80 to 100 from other work. So trust the ratios, whose sides ran in turn, and not the rates.
+`crates/harbor/examples/table_figures.rs` has 256 writers in four guests, which declare nothing, for 2 s a case. Plain keys took 9,900 to 14,700 writes a second.
+
+| With an index by owner, and a rising one by time | Aim | 200,000 rows, three runs | 2 million, one run |
+|---|--:|--:|--:|
+| Inserts just after the load, as a share of plain keys' rate | 0.25 | 0.28, 0.35, 0.29 | **0.22** |
+| Later inserts | 0.25 | 0.29, 0.29, 0.34 | 0.28, 0.27 |
+| Retries for each insert | 0.05 | 0.000 | 0.000 |
+| A change of another field, against the same of a plain key | 0.8 | **0.73, 0.72,** 0.84 | 0.88, 0.91 |
+| A change of the owner, against that too | | 0.44, 0.48, 0.42 | 0.47 |
+| A range of 100 rows, with one reader and no writer: p50 / p99 in ms | 5 | 0.6 / 2.7 to 4.4 | 0.6 / **5.4** |
+| The newest 100, from 32 stripes | 5 | 0.8 to 1.1 / 1.6 to 2.9 | 1.3 / 3.7 |
+
+A change of another field has two objects, the row and the root, where a plain key has one. We did not try 64 stripes, as the trial had: a run may guess at only about 60 parts in a trip.
+
+**The yard,** in Python, with 100,000 rows and 64 planners in two processes. A move of [the example](../python/examples/yard.py) changes two stacks, a row, an index and a crane's queue, and the feed is its log.
+It had 0.61, 0.50 and 0.51 of the rate of a move of plain keys alone, with 1.03 runs a commit. With maps and a log that were kept by hand it had under a tenth.
+
+**An import is still slower than Redis's.** 320,000 rows with two indexes took 33.6 s in batches of 10,000, and 30.1 s with two in flight. Redis with `appendfsync always` took 19.9 and 17.9 s in turn, with the stacks as well. With maps it had taken 129 s.
+- Python's check that each row reads back equal is 20 to 30 µs of the 100 for each row.
+- A batch rewrites a leaf for each row that falls apart from the others, and each of its trips asks for all its objects again. So the 2 million rows took 373 s, twenty times as long as 200,000.
+- That was before a batch asked for its inner nodes and their new names ahead, which took it from ten or eleven trips to five at most.
+- Batches in flight want the same leaves, and give them up between trips. Four of 1,000 rows ran 2.6 times each, and took 27.5 s where one at a time took 16.5.
+
+**A map,** with 256 writers and 200,000 entries:
+
+| Retries each | Splits put off | And the tally added at the end, three runs |
+|---|--:|--:|
+| A random key | 0.027 | 0.000 |
+| One removed, and one added | 0.85 | 0.11 |
+| A key that rises | 0.16 | 0.27 to 0.57 |
+
+A map has no stripes, so its last leaf can fill up while its split waits in the queue. We do not know why that is worse in the later runs, which also had leaves filled to 70%. With 64 writers in Python, a removal and an insert took 1.02 to 1.05 runs.
 
 ## The shape
 | Question | Options | Chosen, and why |
@@ -46,7 +78,8 @@ Smaller leaves gained nothing.
 A split needs the leaf's parent and a new name. Its writer has read the leaf by then, and loses its run if that changes during the trip, as a busy leaf does. All who are queued behind it find the same.
 
 Now a leaf of a table or a map may grow to four times its size. The writer that takes it past each further kilobyte asks its own node for a split, which declares its parts, and so loses nothing. The stored form is the same.
-A request that is lost is made again by a later writer. Redis's commands and procedures still split at once.
+A request that is lost is made again by a later writer. Redis's commands, procedures and batches still split at once, and so does a removal that merges two leaves.
+Any split now leaves its pieces at most 70% full. After a bulk load they had been full, so that each next insert split one.
 
 ## Large queries
 A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may now also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
@@ -54,7 +87,7 @@ A row is a part, so a query may have 40,000 rows and leaves. A transaction that 
 **Any size was not built.** A run that [reads on](reading-on.md) may have to take a turn on all that it has read: if it meets an expired key, or its snapshot ends. Beyond what a turn holds it could only start over, with no bound on its retries.
 Larger tables are read in pages with `after`, or in one state with [`snapshot_of`](../docs/feed.md).
 
-A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
+A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer. Ten keys of 125,000 took 141 ms in Python, and all took 578. The aim was a tenth, and each page still waits for an epoch.
 
 ## JSON
 A Redis client gets the feed's JSON, which loses kinds: a NaN and a string look alike. So a write is read by the old value. What is unchanged stays as it was stored, and the rest must have the same fields and kinds.
@@ -64,4 +97,4 @@ That is less than we wanted, which was to refuse all that a library could not re
 - A model test runs writes, batches, all forms of query, a drop and a build of an index, copies and the collector against a `BTreeMap`, through stale hints, with splits that come late or never.
 - `harbor sim --collections` has a table in seeds 300 to 499 of each 500. Its clients keep copies of the rows under plain keys, race for a free berth and for unique seals, and rebuild an index, under the usual faults. No part may be left.
 - Both catch two planted bugs: a range that skips a stripe, and a row that keeps its old entry.
-- In the audit, each body of the library that declares nothing also keeps a table with two indexes, and checks it against a plain key.
+- In the audit, each body of the library that declares nothing also keeps a table with two indexes, and checks it against a plain key. No bug is planted there.
