@@ -176,7 +176,17 @@ impl Client {
         self.member.held_values()
     }
 
-    /// How many of them wait out a delay that a rival scheduler has set.
+    /// Panics if its own books disagree. It walks all open transactions and cached objects.
+    pub fn check(&self) {
+        self.member.check();
+    }
+
+    /// How many open transactions have left the short path of a declared first run.
+    pub fn troubled(&self) -> usize {
+        self.member.troubled()
+    }
+
+    /// How many open transactions wait out a delay that a rival scheduler has set.
     pub fn backing_off(&self) -> usize {
         self.member.backing_off(self.cx.now)
     }

@@ -25,6 +25,24 @@ fn a_member_runs_on_what_it_has_cached_without_asking() {
     story.expect("stack", 3);
 }
 
+#[test]
+fn only_a_body_that_discovers_leaves_the_short_path() {
+    let mut story = Story::with(port());
+    let (_, [alice]) = cell(&story, 0);
+    let mut is_troubled = |body| {
+        let (ticket, mut troubled) = (story.submit(alice, body), 0);
+        story.run_until("it ends", |story| {
+            troubled += story.node(alice).unwrap().client().troubled();
+            story.outcome(ticket).is_some()
+        });
+        story.expect_commit(ticket);
+        troubled > 0
+    };
+    // The third has its objects cached.
+    (0..3).for_each(|_| assert!(!is_troubled(txn().add("stack", 1).read("tariff"))));
+    assert!(is_troubled(txn().discover().add("berth", 1)));
+}
+
 /// Or its like would be taken for slow bodies, which a listing holds up for longer.
 #[test]
 fn a_hush_is_not_booked_as_the_time_of_a_body_that_then_runs_on_cached_objects() {

@@ -33,6 +33,10 @@ impl KeptValues {
     }
 
     /// The transaction has no run any more.
+    pub fn holders(&self) -> impl Iterator<Item = TxnId> {
+        self.shares.keys().copied()
+    }
+
     pub fn release(&mut self, txn: TxnId) {
         if !self.shares.is_empty() {
             self.bytes -= self.shares.remove(&txn).unwrap_or(0);

@@ -45,7 +45,7 @@ impl LocalMember {
     /// Otherwise it would take the priority token again, and lose it again, without end.
     pub(super) fn end_overdue(&mut self, cx: &mut Context, id: TxnId) {
         match self.txns.get_mut(id) {
-            Some(txn) if txn.is_in_doubt() => txn.is_cancelled = true,
+            Some(txn) if txn.is_in_doubt() => txn.rare.edit().is_cancelled = true,
             Some(_) => self.fail(cx, id, Failure::TimeLimit),
             None => {}
         }
@@ -56,7 +56,7 @@ impl LocalMember {
         self.let_go(cx, id);
         let txn = &mut self.txns[id];
         txn.is_offered = false;
-        if self.asking.shrink(cx, txn.need()) && !txn.uses_token || txn.is_overdue(cx.now) {
+        if self.asking.shrink(cx, txn.need()) && !txn.uses_token() || txn.is_overdue(cx.now) {
             self.withdrawn(cx, id)
         } else {
             self.sleep(cx, id, cx.settings.timing.turn_deadline / 4)

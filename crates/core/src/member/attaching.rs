@@ -98,10 +98,10 @@ impl LocalMember {
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
         for txn in self.txns.values_mut() {
             txn.note_token_gone();
-            txn.run.iter_mut().for_each(|run| run.has_lost_session = true);
+            txn.run.iter_mut().for_each(|run| run.rare.edit().has_lost_session = true);
             if txn.is_offered {
                 txn.set_hold(Hold::Reported);
-                txn.may_have_ended_hub = true;
+                txn.rare.edit().may_have_ended_hub = true;
             }
             match txn.hold_mut() {
                 Hold::Reported | Hold::Asleep | Hold::Hushed => {}

@@ -1,7 +1,8 @@
 //! A transaction's dealings with its run: handing it objects, taking its writes, and giving it up.
 
 use super::hold::{HeldTurn, Hold, bytes_of, value_in, write_into};
-use super::run::{NewsCheck, Purpose, Run, RunState};
+use super::rare::{NewsCheck, Purpose};
+use super::run::{Run, RunState};
 use super::shelf::Shelf;
 use super::txn::Txn;
 use crate::context::Context;
@@ -28,11 +29,12 @@ impl Txn {
         if bytes > BULK_BYTES {
             cx.note_handed(bytes);
         }
-        let was_late = std::mem::take(&mut self.was_late);
+        let was_late = self.rare.was_late;
+        self.rare.edit_if_set(|rare| rare.was_late = false);
         let handing = match self.hold() {
             Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
             _ if self.refused_bytes().is_some() => Handing::Refused,
-            Hold::Turn(_) | Hold::Cached(_) if self.run.as_ref().is_some_and(|run| !run.has_news) => {
+            Hold::Turn(_) | Hold::Cached(_) if self.run.as_ref().is_some_and(|run| !run.rare.has_news) => {
                 Handing::Held
             }
             _ if was_late => Handing::AfterLateRun,
@@ -40,19 +42,25 @@ impl Txn {
         };
         let (id, call) = match &self.run {
             Some(run) => {
-                assert!(!run.awaits_own_writes, "a run goes on only once its early writes are acknowledged");
+                assert!(
+                    !run.rare.awaits_own_writes,
+                    "a run goes on only once its early writes are acknowledged"
+                );
                 (run.id, Call::Resume(run.id, given, handing))
             }
             None => {
                 let id = self.next_run_id();
-                let thread = if self.uses_token { Thread::Own } else { Thread::Shared };
+                let thread = if self.uses_token() { Thread::Own } else { Thread::Shared };
                 (id, Call::Run(id, given, thread, handing))
             }
         };
         cx.effects.push(Effect::Client(call));
-        let run = self.run.get_or_insert_with(|| Run::new(id, self.uses_token));
-        (run.given, run.was_supplied) = (None, false);
-        (run.has_news, run.is_upgrading, run.has_lost_session) = (false, false, false);
+        let uses_token = self.uses_token();
+        let run = self.run.get_or_insert_with(|| Run::new(id, uses_token));
+        run.given = None;
+        run.rare.edit_if_set(|rare| {
+            (rare.was_supplied, rare.has_news, rare.is_upgrading, rare.has_lost_session) = Default::default()
+        });
         run.queue(bytes);
         run
     }
@@ -80,8 +88,8 @@ impl Txn {
         let writes = std::mem::take(writes);
         write_into(objects, &writes);
         (run.given, run.given_bytes) = (None, bytes_of(objects));
-        assert!(!run.awaits_own_writes, "a run whose early writes were lost makes no further record");
-        run.awaits_own_writes = !writes.is_empty();
+        assert!(!run.rare.awaits_own_writes, "a run whose early writes were lost makes no further record");
+        run.rare.edit().awaits_own_writes = !writes.is_empty();
         self.run = Some(run);
         writes
     }
@@ -107,7 +115,7 @@ impl Txn {
     pub fn lose_record(&mut self, shelf: &Shelf) {
         self.record = None;
         let Some(run) = &mut self.run else { return };
-        run.is_outdated |= run.awaits_own_writes;
+        run.rare.edit().is_outdated |= run.rare.awaits_own_writes;
         if let RunState::Shelved(mark) = run.state {
             let (given, read, writes) = shelf.take(mark);
             (run.given, run.read, run.state) = (Some(given), read, RunState::Finished(writes));
@@ -118,10 +126,10 @@ impl Txn {
     pub fn resume_confirmed(&mut self, cx: &mut Context) {
         let waited = self.lap(cx.now);
         self.trace.log += waited;
-        if let Some(run) = self.run.as_mut().filter(|run| run.purpose == Purpose::Reveal) {
-            run.awaits_own_writes = false;
-            run.confirmations += 1;
-            if run.confirmations > FREE_CONFIRMATIONS {
+        if let Some(run) = self.run.as_mut().filter(|run| run.rare.purpose == Purpose::Reveal) {
+            run.rare.edit().awaits_own_writes = false;
+            run.rare.edit().confirmations += 1;
+            if run.rare.confirmations > FREE_CONFIRMATIONS {
                 run.spent += waited;
             }
         }
@@ -138,26 +146,29 @@ impl Txn {
     pub fn lose_run(&mut self, cx: &mut Context) {
         self.abandon_run(cx);
         self.count_retry(cx);
-        self.uses_token |= self.needs_token();
+        if self.needs_token() {
+            self.take_token();
+        }
     }
 
     /// Objects have just come.
     pub fn note_objects(&mut self, now: Time) {
         let Some(run) = &mut self.run else { return };
-        (run.has_news, run.look) = (true, NewsCheck::Due);
+        let rare = run.rare.edit();
+        (rare.has_news, rare.look) = (true, NewsCheck::Due);
         // One that upgrades has yet to use the time.
-        if !run.is_shielded && !run.is_upgrading {
-            run.regained_at = now;
+        if !rare.is_shielded && !rare.is_upgrading {
+            rare.regained_at = now;
         }
     }
 
     /// If it had the priority token, it no longer has.
     pub fn note_token_gone(&mut self) {
-        self.run.iter_mut().for_each(|run| run.is_shielded = false);
+        self.run.iter_mut().for_each(|run| run.rare.edit_if_set(|rare| rare.is_shielded = false));
     }
 
     /// Only from a first run that has recorded nothing.
     pub fn may_step_back(&self) -> bool {
-        self.trace.retries == 0 && self.run.as_ref().is_some_and(|run| run.confirmations == 0)
+        self.trace.retries == 0 && self.run.as_ref().is_some_and(|run| run.rare.confirmations == 0)
     }
 }

@@ -122,6 +122,10 @@ impl Cache {
         borrowers
     }
 
+    pub fn loans(&self) -> impl Iterator<Item = (ObjectId, TxnId)> {
+        self.objects.iter().filter_map(|(&object, cached)| Some((object, cached.borrower?)))
+    }
+
     pub fn len(&self) -> usize {
         self.objects.len()
     }

@@ -50,7 +50,7 @@ impl Calls {
     }
 
     pub fn note_failure(&mut self, now: Time, txn: &Txn) {
-        if let Some(procedure) = txn.procedure.filter(|_| txn.may_have_ended_hub) {
+        if let Some(procedure) = txn.procedure.filter(|_| txn.rare.may_have_ended_hub) {
             self.withheld.insert(procedure, now + WITHHELD_FOR);
         }
     }

@@ -9,8 +9,9 @@
 
 use super::LocalMember;
 use super::hold::Hold;
+use super::rare::Beginning;
 use super::run::{Run, RunState};
-use super::txn::{Beginning, Txn};
+use super::txn::Txn;
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::client::{Mode, TxnId, Want};
@@ -53,7 +54,7 @@ impl LocalMember {
     pub(super) fn join_crowd(&mut self, id: TxnId) {
         let txn = &mut self.txns[id];
         if let (true, &[Want { object, .. }]) = (txn.may_join_crowd(), txn.wants()) {
-            txn.begins_at = Some(Beginning { object, has_waited: false });
+            txn.rare.edit().begins_at = Some(Beginning { object, has_waited: false });
             let crowd = self.crowds.by_object.entry(object).or_default();
             crowd.bodies += 1;
             crowd.has_formed |= crowd.bodies >= CROWD;
@@ -66,7 +67,9 @@ impl LocalMember {
         let txn = &mut self.txns[id];
         let may_choose = txn.may_join_crowd() && matches!(txn.hold(), Hold::Nothing | Hold::Turn(_));
         let meets_rivals = matches!(txn.hold(), Hold::Turn(turn) if turn.hot);
-        let Some(Beginning { object, has_waited }) = txn.begins_at.as_mut().filter(|_| may_choose) else {
+        let Some(Beginning { object, has_waited }) =
+            txn.rare.edit().begins_at.as_mut().filter(|_| may_choose)
+        else {
             return false;
         };
         let crowd = self.crowds.by_object.get_mut(object).expect("it is counted");
@@ -88,7 +91,7 @@ impl LocalMember {
         let reserves = self.has_lone_hub && !crowd.goes_on;
         self.let_go(cx, id);
         if reserves {
-            self.txns[id].has_met_storm = true;
+            self.txns[id].rare.edit().has_met_storm = true;
         } else {
             cx.reached(Rare::BodyInCrowdTakesSnapshot);
             self.txns[id].place.takes_snapshot = true;
@@ -100,7 +103,7 @@ impl LocalMember {
     /// Its body has taken its next step, and `goes_on` to another object or does not. Or else it has ended.
     #[inline(never)]
     pub(super) fn leave_crowd(&mut self, cx: &Context, id: TxnId, goes_on: Option<bool>) {
-        let Some(Beginning { object, .. }) = self.txns[id].begins_at.take() else { return };
+        let Some(Beginning { object, .. }) = self.txns[id].rare.edit().begins_at.take() else { return };
         let Crowds { by_object, sufficient } = &mut self.crowds;
         let crowd = by_object.get_mut(&object).expect("it is counted");
         crowd.goes_on = goes_on.unwrap_or(crowd.goes_on);
@@ -130,14 +133,17 @@ impl Txn {
     /// Whether its first run waits for its first object, to write it, and it has no reason to insist on a turn.
     pub fn may_join_crowd(&self) -> bool {
         let is_fresh = |run: &Run| {
-            let wants_one = matches!(run.needed[..], [Want { mode: Mode::Write, .. }]);
-            matches!(run.state, RunState::NeedsObjects) && wants_one && run.read.is_empty() && run.strays == 1
+            let wants_one = matches!(run.rare.needed[..], [Want { mode: Mode::Write, .. }]);
+            matches!(run.state, RunState::NeedsObjects)
+                && wants_one
+                && run.read.is_empty()
+                && run.rare.strays == 1
         };
         self.run.as_ref().is_some_and(is_fresh)
             && self.trace.retries == 0
             && self.place.declared.is_empty()
-            && !(self.place.takes_snapshot || self.place.is_revocable || self.uses_token)
-            && !(self.has_met_storm || self.discovers_to_write)
+            && !(self.place.takes_snapshot || self.place.is_revocable || self.uses_token())
+            && !(self.rare.has_met_storm || self.rare.discovers_to_write)
             && self.contention.runs_in_turn()
     }
 }

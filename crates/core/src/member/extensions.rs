@@ -47,8 +47,9 @@ impl LocalMember {
         let txn = &mut self.txns[id];
         let Some((grant, wants)) = txn.extension(cx) else { return false };
         let run = txn.run.as_mut().expect("it has stepped");
-        run.extensions = run.extensions.filter(|&had| self.extensions.may_ask(had)).map(|had| had + 1);
-        if run.extensions.is_none() {
+        run.rare.edit().extensions =
+            run.rare.extensions.filter(|&had| self.extensions.may_ask(had)).map(|had| had + 1);
+        if run.rare.extensions.is_none() {
             return false;
         }
         self.cached.give_back_conflicting(cx, &self.session, &wants);
@@ -62,7 +63,7 @@ impl LocalMember {
         self.extensions.credit.pay();
         self.let_go(cx, id);
         let txn = &mut self.txns[id];
-        txn.run.iter_mut().for_each(|run| run.extensions = None);
+        txn.run.iter_mut().for_each(|run| run.rare.edit().extensions = None);
         txn.want_what_its_run_needs();
         self.proceed_out_of_turn(cx, id);
     }
@@ -72,11 +73,11 @@ impl Txn {
     /// The turn to extend, and by what, if that could save its run.
     fn extension(&self, cx: &Context) -> Option<(GrantId, Vec<Want>)> {
         let (Hold::Turn(turn), Some(run)) = (self.hold(), &self.run) else { return None };
-        let is_at_risk = turn.hot && self.contention.conflicts() == 1 && !self.uses_token;
+        let is_at_risk = turn.hot && self.contention.conflicts() == 1 && !self.uses_token();
         // Readers with reservations go side by side anyway, and an extended turn would keep its writers waiting in line.
         let writes = self.wants().iter().any(|want| want.mode == Mode::Write);
         // Its grant may have been replaced while it ran.
-        let keeps_locks = self.place.locks_reads && !self.strayed && !self.uses_token;
+        let keeps_locks = self.place.locks_reads && !self.rare.strayed && !self.uses_token();
         if !(is_at_risk && writes || keeps_locks)
             || !self.objects().is_some_and(|objects| self.agrees_with(objects))
         {

@@ -62,7 +62,7 @@ impl Hushes {
     /// Only the token's holder gets a turn, of all that use it.
     #[inline]
     pub fn stop_writes_of(&self, txn: &Txn, now: Time) -> bool {
-        self.is_on(Hushing::Writes, now) && !txn.uses_token
+        self.is_on(Hushing::Writes, now) && !txn.uses_token()
     }
 
     #[inline]
@@ -106,7 +106,7 @@ impl LocalMember {
             return false;
         } else if self.hushes.stop_writes_of(txn, cx.now) {
             (Hushing::Writes, None)
-        } else if txn.place.sweeps || txn.uses_token && txn.has_run() {
+        } else if txn.place.sweeps || txn.uses_token() && txn.has_run() {
             // The sweep may be waiting for what the token's holder has reserved.
             return false;
         } else if txn.bounds.is_slow && is_on(Hushing::SlowBodies) {
@@ -116,7 +116,8 @@ impl LocalMember {
         } else {
             return false;
         };
-        let limit = longest.map_or(Time::NEVER, |longest| *txn.hushed_since.get_or_insert(cx.now) + longest);
+        let limit = longest
+            .map_or(Time::NEVER, |longest| *txn.rare.edit().hushed_since.get_or_insert(cx.now) + longest);
         if limit > cx.now {
             self.hold(id, what, limit);
         }
@@ -145,8 +146,8 @@ impl LocalMember {
         if txn.run.is_some() || !txn.contention.runs_in_turn() {
             return false;
         }
-        txn.places_lost = txn.places_lost.saturating_add(1);
-        let is_displaced = |id| self.txns.get(id).is_some_and(|txn| txn.places_lost >= MOST_PLACES_LOST);
+        txn.rare.edit().places_lost = txn.rare.places_lost.saturating_add(1);
+        let is_displaced = |id| self.txns.get(id).is_some_and(|txn| txn.rare.places_lost >= MOST_PLACES_LOST);
         let displaced = &mut self.hushes.displaced;
         displaced.extend(is_displaced(id).then_some(id));
         while displaced.first().is_some_and(|&first| !is_displaced(first)) {

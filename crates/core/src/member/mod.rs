@@ -3,6 +3,7 @@
 //! | part | owns |
 //! |---|---|
 //! | [`txn`] | one transaction, with what it [`wants`], its [`hold`] and its body's [`run`] |
+//! | [`rare`] | the part of those that only a retry, a discovery, a clock or the token needs |
 //! | [`open_txns`] | the table of those |
 //! | [`opening`] | (no state) its beginning and its end |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record, by way of [`turns`], [`bodies`], [`steps`] and [`records`] |
@@ -28,6 +29,7 @@
 //! | [`heartbeat`] | whether the hub still answers, while transactions sleep |
 //! | [`stalls`] | whether the link to the hub gets anything done, and the way around it |
 //! | [`patience`] | (no state) the periodic look at deadlines, bodies and the lease |
+//! | [`check`] | (no state) the invariants between all of these |
 //! | [`lease`] | when to give up on a cluster that shows no sign of working |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
@@ -38,6 +40,7 @@ mod attaching;
 mod bodies;
 mod cache;
 mod calls;
+mod check;
 mod contention;
 mod crowds;
 mod extensions;
@@ -49,6 +52,7 @@ mod open_txns;
 mod opening;
 mod patience;
 mod pinned;
+mod rare;
 mod read_ahead;
 mod reading_on;
 mod records;

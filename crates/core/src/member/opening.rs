@@ -126,7 +126,7 @@ impl LocalMember {
     pub(super) fn release_token(&mut self, cx: &mut Context, id: TxnId) {
         self.end_standstill(cx, id);
         self.txns[id].note_token_gone();
-        if self.txns[id].uses_token && self.session.stage() == SessionStage::Serving {
+        if self.txns[id].uses_token() && self.session.stage() == SessionStage::Serving {
             self.session.send(cx, false, ToHub::ReleaseToken(id));
         }
     }
@@ -146,10 +146,10 @@ impl LocalMember {
     /// Ends it, but for its place.
     fn close(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) {
         self.end_standstill(cx, id);
-        if self.txns[id].begins_at.is_some() {
+        if self.txns[id].rare.begins_at.is_some() {
             self.leave_crowd(cx, id, None);
         }
-        if self.txns[id].places_lost > 0 {
+        if self.txns[id].rare.places_lost > 0 {
             self.hushes.displaced.remove(&id);
         }
         self.asking.release(id);

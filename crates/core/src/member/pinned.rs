@@ -5,6 +5,7 @@
 
 use super::LocalMember;
 use super::hold::Hold;
+use super::rare::Resort;
 use super::txn::TOKEN_FROM;
 use crate::context::Context;
 use crate::types::client::TxnId;
@@ -17,7 +18,7 @@ impl LocalMember {
         let is_first = self.pinned.len() == 1;
         let txn = &mut self.txns[id];
         txn.trace.retries = TOKEN_FROM;
-        txn.uses_token = txn.needs_token();
+        txn.rare.edit().resort = if txn.needs_token() { Resort::Token } else { Resort::None };
         if !is_first {
             txn.set_hold(Hold::Asleep);
         }

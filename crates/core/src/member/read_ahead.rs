@@ -25,7 +25,7 @@ pub(super) struct ReadAhead {
 }
 
 /// One transaction's discoveries.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Walk {
     latest: Option<ObjectId>,
     right_guesses: u8,

@@ -25,13 +25,13 @@ impl LocalMember {
     pub(super) fn read_on(&mut self, cx: &mut Context, id: TxnId, step: &mut Step) -> bool {
         if let Step::Need { read, wants } = step {
             let run = self.txns[id].run.as_mut().expect("it has stepped");
-            if run.was_supplied {
+            if run.rare.was_supplied {
                 run.read.append(read);
                 *read = std::mem::take(&mut run.read);
             }
             if self.ask_for_piece(cx, id, wants) {
                 let run = self.txns[id].run.as_mut().expect("it has stepped");
-                (run.read, run.needed, run.state) =
+                (run.read, run.rare.edit().needed, run.state) =
                     (std::mem::take(read), wants.to_vec(), RunState::NeedsObjects);
                 return true;
             }
@@ -46,8 +46,8 @@ impl LocalMember {
         let &Hold::Snapshot { ref objects, counted_bytes, kept_as_of: Some(as_of) } = txn.hold() else {
             return false;
         };
-        let count = txn.pieces.as_deref().unwrap_or(objects).len() + wants.len();
-        if count > MAX_WANTS || txn.is_cancelled || !self.may_keep_values(cx, id) {
+        let count = txn.rare.pieces.as_ref().unwrap_or(objects).len() + wants.len();
+        if count > MAX_WANTS || txn.rare.is_cancelled || !self.may_keep_values(cx, id) {
             return false;
         }
         // Or its next piece might wait for the room that its last has.
@@ -55,9 +55,9 @@ impl LocalMember {
         self.asking.release(id);
         let txn = &mut self.txns[id];
         if let Hold::Snapshot { objects, .. } = txn.set_hold(Hold::Nothing) {
-            txn.pieces.get_or_insert_with(|| Box::new(objects));
+            txn.rare.edit().pieces.get_or_insert(objects);
         }
-        txn.other_wants = Some(tidied(wants.iter().map(|want| to_read(want.object))));
+        txn.rare.edit().other_wants = Some(tidied(wants.iter().map(|want| to_read(want.object))));
         // A wrong guess stays, so some room is left for the right ones.
         txn.read_ahead(cx, &self.read_ahead, count, (MAX_WANTS - count) / 2);
         txn.want_all_as(Mode::Read);
@@ -71,15 +71,15 @@ impl LocalMember {
     /// The piece that it asked for is in hand.
     pub(super) fn take_piece(&mut self, cx: &mut Context, id: TxnId) {
         let txn = &mut self.txns[id];
-        let piece = txn.objects().cloned().filter(|_| !txn.is_cancelled);
-        match (piece, &mut txn.run, &mut txn.pieces) {
+        let piece = txn.objects().cloned().filter(|_| !txn.rare.is_cancelled);
+        match (piece, &mut txn.run, &mut txn.rare.edit().pieces) {
             (Some(piece), Some(run), Some(pieces))
                 if run.given_bytes + bytes_of(&piece) <= MAX_HELD_BYTES =>
             {
                 cx.reached(Rare::BodyReadsOnInSnapshot);
                 pieces.extend_from_slice(&piece);
                 run.queue(run.given_bytes + bytes_of(&piece));
-                run.was_supplied = true;
+                run.rare.edit().was_supplied = true;
                 cx.effects.push(Effect::Client(Call::Resume(run.id, piece, Handing::Piece)));
             }
             _ => {
@@ -101,36 +101,36 @@ impl Txn {
             return false;
         };
         if self.takes_snapshot() {
-            return self.strayed || run.needs().all(|want| want.mode == Mode::Read);
+            return self.rare.strayed || run.needs().all(|want| want.mode == Mode::Read);
         }
         let has_read_far_ahead =
             self.trails() && run.read.len() > READ_AHEAD_IN_TURNS && !self.wants_to_write();
-        (run.strays > cx.settings.limits.discoveries_in_turns || has_read_far_ahead)
-            && !self.discovers_to_write
+        (run.rare.strays > cx.settings.limits.discoveries_in_turns || has_read_far_ahead)
+            && !self.rare.discovers_to_write
             && self.trace.retries < TOKEN_FROM - 2
             && self.contention.runs_in_turn()
-            && run.confirmations == 0
+            && run.rare.confirmations == 0
             && !self.place.is_revocable
     }
 
     /// It leaves alone a request that is out, whose answer will have only the piece.
     #[inline]
     pub fn join_pieces(&mut self) {
-        if self.pieces.is_some() && self.unanswered().is_none() {
+        if self.rare.pieces.is_some() && self.unanswered().is_none() {
             self.join();
         }
     }
 
     #[cold]
     fn join(&mut self) {
-        let mut all = *self.pieces.take().expect("it has read on");
+        let mut all = self.rare.edit().pieces.take().expect("it has read on");
         all.sort_unstable_by_key(|&(object, _)| object);
         all.dedup_by_key(|&mut (object, _)| object);
         self.want_also(&Vec::from_iter(all.iter().map(|&(object, _)| to_read(object))));
         if let Hold::Snapshot { objects, .. } = self.hold_mut() {
             objects.clone_from(&all);
         }
-        if let Some(run) = self.run.as_mut().filter(|run| run.was_supplied) {
+        if let Some(run) = self.run.as_mut().filter(|run| run.rare.was_supplied) {
             tidy(&mut run.read);
             run.given = Some(all);
         }

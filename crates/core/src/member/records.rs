@@ -49,7 +49,7 @@ impl LocalMember {
             return self.hold_still(cx, id);
         }
         // Those who have a share may be waiting for the priority token, so its holder must not wait for them.
-        if !txn.uses_token {
+        if !txn.uses_token() {
             let may_hold = txn.keeps_its_objects() && txn.contention.runs_in_turn();
             match self.budget.ask(&cx.settings.limits, id, bytes + notes.len(), may_hold) {
                 BudgetVerdict::Go => {}
@@ -80,18 +80,18 @@ impl LocalMember {
         let txn = &mut self.txns[id];
         let record = self.session.record(Some(id), writes, notes, false);
         txn.record = Some(record.number);
-        let uses_token = txn.uses_token;
+        let uses_token = txn.uses_token();
         txn.note_token_gone();
         match txn.set_hold(Hold::Reported) {
             Hold::Turn(turn) => self.end_turn(cx, turn, Some(record)),
             Hold::Cached(objects) => {
-                cx.counters.local_commits += u64::from(txn.refusal.is_none());
+                cx.counters.local_commits += u64::from(txn.rare.refusal.is_none());
                 self.cached.write(&record.writes);
                 let report = Report { record: Some(record), ..Report::default() };
                 self.session.send(cx, false, ToHub::Report(Box::new(report)));
                 self.cached.release(cx, &self.session, &objects);
             }
-            Hold::Nothing if txn.refusal.is_some() => {
+            Hold::Nothing if txn.rare.refusal.is_some() => {
                 let report = Report { record: Some(record), ..Report::default() };
                 self.session.send(cx, false, ToHub::Report(Box::new(report)));
             }
@@ -152,7 +152,8 @@ impl LocalMember {
             let txn = &mut self.txns[id];
             txn.record = None;
             self.lease.note_progress();
-            if let Some(failure) = txn.refusal.take() {
+            if let Some(failure) = txn.rare.refusal {
+                txn.rare.edit().refusal = None;
                 self.confirm_refusal(cx, id, failure);
             } else if matches!(txn.hold(), Hold::Reported) {
                 self.finish(cx, id, Ok(()));

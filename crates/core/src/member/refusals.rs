@@ -34,7 +34,7 @@ impl LocalMember {
             txn.do_without_turn(Hold::Nothing);
             return self.refuse(cx, id, failure);
         }
-        if txn.walk.get_or_insert_default().stop_guessing() {
+        if txn.rare.edit().walk.get_or_insert_default().stop_guessing() {
             cx.reached(Rare::WhatFetchedAheadTooLarge);
         }
         txn.want_less(cx);
@@ -50,7 +50,7 @@ impl LocalMember {
             return self.fail(cx, id, failure);
         }
         txn.abandon_run(cx);
-        txn.refusal = Some(failure);
+        txn.rare.edit().refusal = Some(failure);
         self.send_last_record(cx, id, Vec::new(), Default::default());
     }
 
@@ -58,7 +58,7 @@ impl LocalMember {
     #[cold]
     pub(super) fn confirm_refusal(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
         let has_room = failure == Failure::OutOfMemory && !self.memory.is_full();
-        if has_room && !std::mem::replace(&mut self.txns[id].has_heard_of_room, true) {
+        if has_room && !std::mem::replace(&mut self.txns[id].rare.edit().has_heard_of_room, true) {
             cx.reached(Rare::RefusalNoLongerHolds);
             self.txns[id].count_retry(cx);
             return self.wake(cx, id);
@@ -76,8 +76,10 @@ impl Txn {
 
     /// For one that needs too much: whether that may rest on values from after its run's time.
     pub fn was_weighed_late(&self, now: Time) -> bool {
-        let Some(run) = self.run.as_ref().filter(|run| run.times.stands_until < now) else { return false };
-        !self.uses_token || run.has_news && !self.place.is_pinned && self.trace.retries < MAX_RETRIES
+        let Some(run) = self.run.as_ref().filter(|run| run.rare.times.stands_until < now) else {
+            return false;
+        };
+        !self.uses_token() || run.rare.has_news && !self.place.is_pinned && self.trace.retries < MAX_RETRIES
     }
 
     /// For a new session. The last hub may have been cut off, and have weighed old values.
@@ -96,7 +98,7 @@ impl Txn {
             && let Some(run) = self.run.as_mut().filter(|run| !run.is_with_driver())
         {
             // It is refused in its next turn, if what it has read still holds.
-            run.needed.clear();
+            run.rare.edit().needed.clear();
             run.state = RunState::NeedsTooMuch;
             self.want_what_its_run_needs();
         }

@@ -11,12 +11,12 @@
 //! outlives a record with writes only by that record's acknowledgement.
 
 use super::hold::Hold;
+use super::rare::{Purpose, RareRun, Seldom};
 use super::shelf::ShelfMark;
 use crate::context::Context;
-use crate::types::client::{Mode, Objects, RunId, Timeliness, Want};
+use crate::types::client::{Mode, Objects, RunId, Want};
 use crate::types::memory::Excuse;
 use crate::types::planted::Bug;
-use crate::types::scan::ScanId;
 use crate::types::{ObjectId, Time, Value};
 use std::time::Duration;
 
@@ -27,61 +27,16 @@ pub(super) struct Run {
     pub given_bytes: usize,
     /// Which of those it has looked at, as of its last step.
     pub read: Vec<ObjectId>,
-    /// What that step asked for, or wrote, unless it was the last: see [`Run::needs`].
-    pub needed: Vec<Want>,
     pub state: RunState,
     pub has_begun: bool,
-    /// It was last handed a [piece](crate::types::client::Handing::Piece).
-    pub was_supplied: bool,
-    /// How often it has needed more than it had, other than by reading on.
-    pub strays: u8,
-    /// Its session has ended since it was last handed objects, which may then never have been durable.
-    pub has_lost_session: bool,
-    /// It may make no further record.
-    pub is_outdated: bool,
-    /// It has been given writes of its own whose record has not been acknowledged.
-    pub awaits_own_writes: bool,
-    /// As of its last step.
-    pub times: Timeliness,
-    /// When it last had objects again that others could have written. Zero until then.
-    pub regained_at: Time,
-    /// Whether any objects have come since it was last handed its own.
-    pub has_news: bool,
-    /// In a [standstill](super::standstill) they may turn out to be none.
-    pub look: NewsCheck,
-    /// Its last step was a [`Step::Upgrade`](crate::types::client::Step::Upgrade), and it has not been resumed.
-    pub is_upgrading: bool,
-    /// What its last step confirms, if anything.
-    pub purpose: Purpose,
-    /// Whether it has had the priority token all along, so that nobody has written what it has read.
-    pub is_shielded: bool,
     pub excuse: Excuse,
     /// For how long it has run.
     pub spent: Duration,
     /// For how long it has waited for a thread, since it was last handed objects.
     pub queued: Duration,
-    /// How far it has fallen behind the slowest pace at which it may keep the priority token.
-    pub stalled: Duration,
     /// `None` from a `Run` or `Resume` until the next timeout check: the driver may not have heard of it yet.
     pub timed_until: Option<Time>,
-    pub confirmations: u32,
-    /// How many extensions it has asked for. `None` once it has given its turn back instead.
-    pub extensions: Option<u8>,
-}
-
-/// Whether the objects that a run has last got are news.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum NewsCheck {
-    Due,
-    Asked(ScanId),
-    Over,
-}
-
-/// Why a run waits for a confirmation.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Purpose {
-    Reveal,
-    Verify { expire_before: Option<i64> },
+    pub rare: Seldom<RareRun>,
 }
 
 pub(super) enum RunState {
@@ -107,45 +62,34 @@ pub(super) enum RunState {
 
 impl Run {
     pub fn new(id: RunId, is_shielded: bool) -> Run {
+        let mut rare = Seldom::<RareRun>::UNSET;
+        if is_shielded {
+            rare.edit().is_shielded = true;
+        }
         Run {
             id,
             given: None,
             given_bytes: 0,
             read: Vec::new(),
-            needed: Vec::new(),
             state: RunState::Queued,
             has_begun: false,
-            was_supplied: false,
-            strays: 0,
-            has_lost_session: false,
-            is_outdated: false,
-            awaits_own_writes: false,
-            times: Timeliness::ANY,
-            regained_at: Time(0),
-            has_news: false,
-            look: NewsCheck::Over,
-            is_upgrading: false,
-            purpose: Purpose::Reveal,
-            is_shielded,
             excuse: Excuse::default(),
             spent: Duration::ZERO,
             queued: Duration::ZERO,
-            stalled: Duration::ZERO,
             timed_until: None,
-            confirmations: 0,
-            extensions: Some(0),
+            rare,
         }
     }
 
     /// What its last step asked for, or wrote.
     pub fn needs(&self) -> impl Iterator<Item = Want> {
         let writes = if let RunState::Finished(writes) = &self.state { &writes[..] } else { &[] };
-        self.needed.iter().copied().chain(written(writes))
+        self.rare.needed.iter().copied().chain(written(writes))
     }
 
     /// The date by which its hub is to delete what has ended. That takes a turn.
     pub fn expire_before(&self) -> Option<i64> {
-        match (self.purpose, &self.state) {
+        match (self.rare.purpose, &self.state) {
             (Purpose::Verify { expire_before }, RunState::NeedsConfirmation(_)) => expire_before,
             _ => None,
         }
@@ -217,7 +161,7 @@ impl Run {
 
     /// Whether its record might come after a write of its objects that is later than its time.
     pub fn is_overtaken(&self) -> bool {
-        self.times.stands_until < self.regained_at
+        self.rare.times.stands_until < self.rare.regained_at
     }
 }
 

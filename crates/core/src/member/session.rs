@@ -178,6 +178,10 @@ impl Session {
         }
     }
 
+    pub fn unsettled(&self) -> &VecDeque<(u64, TxnId)> {
+        &self.unsettled
+    }
+
     fn oldest_unsettled(&self) -> Option<u64> {
         self.unsettled.front().map(|&(number, _)| number)
     }

@@ -23,7 +23,7 @@ impl LocalMember {
         kept_as_of: Option<Epoch>,
     ) {
         // A hub that is cut off may still have pieces.
-        let is_piece = self.txns.get(ask.txn).is_some_and(|txn| txn.pieces.is_some());
+        let is_piece = self.txns.get(ask.txn).is_some_and(|txn| txn.rare.pieces.is_some());
         if !is_piece {
             self.lease.note_progress();
         }
@@ -49,9 +49,9 @@ impl LocalMember {
         );
         let txn = &mut self.txns[id];
         let run = txn.run.as_mut().expect("it has finished");
-        if !run.times.timed.is_empty() {
+        if !run.rare.times.timed.is_empty() {
             // The rest is explained by the snapshot, as for any reader.
-            let timed = std::mem::take(&mut run.times.timed);
+            let timed = std::mem::take(&mut run.rare.edit().times.timed);
             run.read.retain(|object| timed.binary_search(object).is_ok());
             // Snapshots of a key that keeps changing would never do.
             if txn.trace.retries == 0 {

@@ -10,7 +10,8 @@
 //! for after they came. Between two standstills writers have as long as the first took, up to [`longest_rest`].
 
 use super::LocalMember;
-use super::run::{NewsCheck, Purpose, Run, RunState};
+use super::rare::{NewsCheck, Purpose};
+use super::run::{Run, RunState};
 use crate::context::Context;
 use crate::types::Time;
 use crate::types::client::{Hushing, TxnId};
@@ -21,7 +22,7 @@ use std::time::Duration;
 const LOOKS: u8 = 16;
 
 pub(super) struct Standstill {
-    txn: TxnId,
+    pub txn: TxnId,
     renew_at: Time,
     /// The homes' last word before the run.
     before: Option<Summary>,
@@ -47,10 +48,10 @@ impl LocalMember {
             (None, Some(standstill)) => standstill.settling.is_some(),
             (Some(_), None) => false,
             (Some(run), Some(_)) => {
-                if run.look == NewsCheck::Due && run.may_be_behind(cx) {
-                    run.look = NewsCheck::Asked(self.scans.ask_for_summary(cx));
+                if run.rare.look == NewsCheck::Due && run.may_be_behind(cx) {
+                    run.rare.edit().look = NewsCheck::Asked(self.scans.ask_for_summary(cx));
                 }
-                matches!(run.look, NewsCheck::Asked(_))
+                matches!(run.rare.look, NewsCheck::Asked(_))
             }
         }
     }
@@ -87,7 +88,7 @@ impl LocalMember {
     /// The token has gone with the session, and another view counts its writes afresh.
     pub(super) fn drop_standstill(&mut self) {
         let run = self.standstill.take().and_then(|it| self.txns[it.txn].run.as_mut());
-        run.into_iter().for_each(|run| run.look = NewsCheck::Over);
+        run.into_iter().for_each(|run| run.rare.edit().look = NewsCheck::Over);
     }
 
     pub(super) fn note_early_writes(&mut self, id: TxnId, objects: usize) {
@@ -102,10 +103,11 @@ impl LocalMember {
         if let Some((_, left)) = standstill.settling.take_if(|(asked, _)| *asked == scan) {
             standstill.before = summary;
             standstill.settling = (!is_quiet && left > 0).then(|| (self.scans.ask_for_summary(cx), left - 1));
-        } else if let Some(run) = self.txns[id].run.as_mut().filter(|run| run.look == NewsCheck::Asked(scan))
+        } else if let Some(run) =
+            self.txns[id].run.as_mut().filter(|run| run.rare.look == NewsCheck::Asked(scan))
         {
-            run.look = NewsCheck::Over;
-            run.has_news &= !is_quiet;
+            run.rare.edit().look = NewsCheck::Over;
+            run.rare.edit().has_news &= !is_quiet;
         } else {
             return;
         }
@@ -116,11 +118,11 @@ impl LocalMember {
 impl Run {
     /// Whether news might end it by the time that its body goes on.
     fn may_be_behind(&self, cx: &Context) -> bool {
-        let is_late = self.times.stands_until < cx.now + cx.settings.timing.body_limit;
+        let is_late = self.rare.times.stands_until < cx.now + cx.settings.timing.body_limit;
         let goes_on = matches!(
             self.state,
             RunState::NeedsObjects | RunState::NeedsTooMuch | RunState::NeedsConfirmation(_)
         );
-        self.has_news && goes_on && (is_late || self.purpose != Purpose::Reveal)
+        self.rare.has_news && goes_on && (is_late || self.rare.purpose != Purpose::Reveal)
     }
 }

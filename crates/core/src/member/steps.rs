@@ -2,7 +2,8 @@
 
 use super::LocalMember;
 use super::hold::Hold;
-use super::run::{Purpose, Run, RunState, written};
+use super::rare::Purpose;
+use super::run::{Run, RunState, written};
 use crate::context::Context;
 use crate::types::client::{Mode, RunId, Step, Timeliness, TxnId, Want, Wants};
 use crate::types::{Rare, Time};
@@ -20,20 +21,20 @@ impl LocalMember {
         if let Step::Need { read, wants } = &step
             && let [want] = wants[..]
         {
-            self.read_ahead.note(txn.walk.get_or_insert_default(), read, want);
+            self.read_ahead.note(txn.rare.edit().walk.get_or_insert_default(), read, want);
         }
-        if txn.begins_at.is_some() {
+        if txn.rare.begins_at.is_some() {
             self.leave_crowd(cx, id, Some(matches!(step, Step::Need { .. })));
         }
         let txn = &self.txns[id];
-        if txn.takes_snapshot() && txn.strayed && self.read_on(cx, id, &mut step) {
+        if txn.takes_snapshot() && txn.rare.strayed && self.read_on(cx, id, &mut step) {
             return;
         }
         let txn = &mut self.txns[id];
         let Step::Finished { read, writes } = step else { return self.body_paused(cx, id, step) };
         let strays = !written(&writes).all(|want| txn.has(want));
         let run = txn.run.as_mut().expect("it has stepped");
-        run.needed.clear();
+        run.rare.edit_if_set(|rare| rare.needed.clear());
         (run.read, run.state) = (read, RunState::Finished(writes));
         if strays { self.stray(cx, id, false) } else { self.proceed(cx, id) }
     }
@@ -46,19 +47,20 @@ impl LocalMember {
         let upgrades = matches!(step, Step::Upgrade(_) | Step::Verify { .. });
         let is_outdated = matches!(step, Step::Outdated);
         let needs_turn = matches!(step, Step::Verify { expire_before: Some(_), .. });
-        (run.is_upgrading, run.purpose) = (matches!(step, Step::Upgrade(_)), Purpose::Reveal);
+        let rare = run.rare.edit();
+        (rare.is_upgrading, rare.purpose) = (matches!(step, Step::Upgrade(_)), Purpose::Reveal);
         let snapshot = if let Step::Snapshot { pause } = step { Some(pause) } else { None };
         let sleep = if let Step::Sleep { span, .. } = step { Some(span) } else { None };
-        (run.read, run.needed, run.state) = match step {
+        (run.read, rare.needed, run.state) = match step {
             Step::Need { read, mut wants } => {
-                if txn.discovers_to_write {
+                if txn.rare.discovers_to_write {
                     wants.iter_mut().for_each(|want| want.mode = Mode::Write);
                 }
                 (read, wants.into_vec(), RunState::NeedsObjects)
             }
             Step::Upgrade(wants) => (Vec::new(), wants.into_vec(), RunState::NeedsObjects),
             Step::Verify { read, wants, expire_before } => {
-                run.purpose = Purpose::Verify { expire_before };
+                rare.purpose = Purpose::Verify { expire_before };
                 (read, wants.into_vec(), RunState::NeedsConfirmation(Vec::new()))
             }
             Step::Outdated | Step::Snapshot { .. } => (Vec::new(), Vec::new(), RunState::NeedsObjects),
@@ -80,7 +82,7 @@ impl LocalMember {
         } else if let Some(pause) = snapshot {
             self.sleep(cx, id, pause);
             let txn = &mut self.txns[id];
-            (txn.strayed, txn.place.takes_snapshot) = (true, true);
+            (txn.rare.edit().strayed, txn.place.takes_snapshot) = (true, true);
         } else if let Some(span) = sleep {
             self.sleep_in_mid_run(cx, id, span);
         } else if !txn.run.iter().flat_map(Run::needs).all(|want| txn.has(want)) {
@@ -101,10 +103,10 @@ impl LocalMember {
         let txn = &mut self.txns[id];
         if txn.needs_too_many() {
             let run = txn.run.as_mut().expect("it has stepped");
-            (run.needed, run.state) = (run.needs().collect(), RunState::NeedsTooMuch);
+            (run.rare.edit().needed, run.state) = (run.needs().collect(), RunState::NeedsTooMuch);
             return self.proceed(cx, id);
         }
-        txn.run.iter_mut().for_each(|run| run.strays = run.strays.saturating_add(1));
+        txn.run.iter_mut().for_each(|run| run.rare.edit().strays = run.rare.strays.saturating_add(1));
         if !upgrades && txn.should_read_on(cx) {
             cx.reached(Rare::BodyAsksForMoreObjects);
             self.let_go(cx, id);
@@ -127,7 +129,7 @@ impl LocalMember {
         let backlog = self.places.discover(cx, &mut txn.place, found.into_iter());
         // Reservations at its hub would not keep other cells' writers out. A crowd needs none.
         let needs_reservations = self.has_lone_hub || !txn.may_join_crowd();
-        txn.has_met_storm |= needs_reservations && self.places.has_met_storm(&txn.place);
+        txn.rare.edit().has_met_storm |= needs_reservations && self.places.has_met_storm(&txn.place);
         let backlog = backlog.filter(|_| txn.may_step_back());
         if backlog.is_none() && self.extend_turn(cx, id) {
             return;
@@ -156,7 +158,7 @@ impl LocalMember {
             self.outgrow_snapshot(cx, id);
         }
         self.sleep(cx, id, span);
-        self.txns[id].strayed = true;
+        self.txns[id].rare.edit().strayed = true;
         if !self.may_keep_values(cx, id) {
             self.drop_run(cx, id);
         }
@@ -177,13 +179,17 @@ impl LocalMember {
     }
 
     pub fn outdate_runs(&mut self) {
-        self.txns.values_mut().flat_map(|txn| &mut txn.run).for_each(|run| run.is_outdated = true);
+        self.txns
+            .values_mut()
+            .flat_map(|txn| &mut txn.run)
+            .for_each(|run| run.rare.edit().is_outdated = true);
         self.calls.offer_none();
     }
 
     pub fn limit_standing(&mut self, id: RunId, times: Timeliness) {
-        if let Some(run) = self.run(id) {
-            run.times = times;
+        let is_any = times.stands_until == Time::NEVER && times.timed.is_empty();
+        if let Some(run) = self.run(id).filter(|run| !(is_any && run.rare.is_unset())) {
+            run.rare.edit().times = times;
         }
     }
 }

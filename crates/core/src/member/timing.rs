@@ -30,7 +30,7 @@ impl LocalMember {
             // The body has not been called, so this is no retry.
             let txn = &mut self.txns[id.txn];
             txn.abandon_run(cx);
-            txn.threads_met = txn.threads_met.saturating_add(1);
+            txn.rare.edit().threads_met = txn.rare.threads_met.saturating_add(1);
             self.proceed(cx, id.txn);
             return false;
         }
@@ -50,13 +50,14 @@ impl LocalMember {
     /// retry left: it would then lose, and take the token again, without end.
     pub fn charge_body(&mut self, cx: &mut Context, id: RunId, span: Duration) {
         let has_outstayed =
-            self.txns.get(id.txn).is_some_and(|txn| txn.uses_token && matches!(txn.hold(), Hold::Nothing));
+            self.txns.get(id.txn).is_some_and(|txn| txn.uses_token() && matches!(txn.hold(), Hold::Nothing));
         let Some(run) = self.run(id) else { return };
         let elapsed = run.charge(cx, span);
         if has_outstayed {
-            run.stalled = (run.stalled + elapsed).saturating_sub(span.saturating_mul(SLOWEST));
-            if run.stalled > cx.settings.timing.body_limit {
-                run.stalled = Duration::ZERO;
+            run.rare.edit().stalled =
+                (run.rare.stalled + elapsed).saturating_sub(span.saturating_mul(SLOWEST));
+            if run.rare.stalled > cx.settings.timing.body_limit {
+                run.rare.edit().stalled = Duration::ZERO;
                 match self.txns[id.txn].trace.retries < MAX_RETRIES {
                     true => self.release_token(cx, id.txn),
                     false => self.stop(cx, id.txn),
@@ -86,8 +87,8 @@ impl LocalMember {
     pub(super) fn stand_aside_if_far_from_a_thread(&mut self, cx: &mut Context, id: TxnId) {
         let txn = &self.txns[id];
         let is_behind = self.threadless.first().is_some_and(|&oldest| oldest < (txn.bounds.submitted, id));
-        let is_new = txn.threads_met == 0 && txn.run.as_ref().is_some_and(|run| !run.has_begun);
-        if is_behind && is_new && !txn.uses_token && matches!(txn.hold(), Hold::Turn(turn) if turn.hot) {
+        let is_new = txn.rare.threads_met == 0 && txn.run.as_ref().is_some_and(|run| !run.has_begun);
+        if is_behind && is_new && !txn.uses_token() && matches!(txn.hold(), Hold::Turn(turn) if turn.hot) {
             self.stand_aside(cx, id);
         }
     }
@@ -125,7 +126,7 @@ impl LocalMember {
         let is_blind = run.given(txn.hold()).is_empty();
         match txn.hold() {
             _ if is_blind => self.fail(cx, id, Failure::TimeLimit),
-            Hold::Nothing if run.has_lost_session && txn.trace.retries < MAX_RETRIES => {
+            Hold::Nothing if run.rare.has_lost_session && txn.trace.retries < MAX_RETRIES => {
                 cx.reached(Rare::LateRunOutlivesItsSession);
                 self.txns[id].lose_run(cx);
                 self.proceed(cx, id);
@@ -149,7 +150,7 @@ impl LocalMember {
         self.let_go(cx, id);
         self.release_token(cx, id);
         // The token's holder needs no share.
-        if self.txns[id].uses_token {
+        if self.txns[id].uses_token() {
             self.budget.give_up(id);
         }
         let txn = &mut self.txns[id];
@@ -178,7 +179,7 @@ impl Txn {
     fn patience_for_thread(&self, cx: &Context) -> Duration {
         let timing = &cx.settings.timing;
         let hurries = self.keeps_its_objects() && matches!(self.hold(), Hold::Turn(_));
-        match self.threads_met {
+        match self.rare.threads_met {
             0 if hurries => timing.turn_deadline,
             1 if hurries => timing.turn_deadline * 5,
             _ => timing.body_limit,
@@ -191,7 +192,7 @@ impl Txn {
         let patience = if self.trace.retries == 0 { soon(cx) } else { cx.settings.timing.body_limit };
         let is_held_up =
             |run: &Run| matches!(run.state, RunState::Queued) && run.has_begun && run.queued > patience;
-        !self.uses_token && self.run.as_ref().is_some_and(is_held_up)
+        !self.uses_token() && self.run.as_ref().is_some_and(is_held_up)
     }
 }
 

@@ -19,7 +19,8 @@ impl LocalMember {
             return self.hand_back(cx, grant.id);
         }
         let txn = &mut self.txns[id];
-        (txn.is_offered, txn.refusal) = (false, None);
+        txn.is_offered = false;
+        txn.rare.edit_if_set(|rare| rare.refusal = None);
         self.session.void(txn);
         let waited = txn.lap(cx.now);
         let travel = Duration::from_micros(grant.travel_us).min(waited);

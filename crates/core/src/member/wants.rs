@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 impl Txn {
     /// What it has asked for, or will. Sorted, each object once.
     pub fn wants(&self) -> &[Want] {
-        self.other_wants.as_deref().unwrap_or(&self.place.declared)
+        self.rare.other_wants.as_deref().unwrap_or(&self.place.declared)
     }
 
     pub fn need(&self) -> Need {
@@ -20,16 +20,16 @@ impl Txn {
     }
 
     pub fn want_also(&mut self, more: &[Want]) {
-        self.other_wants = Some(tidied(self.wants().iter().chain(more).copied()));
+        self.rare.edit().other_wants = Some(tidied(self.wants().iter().chain(more).copied()));
     }
 
     pub fn want_all_as(&mut self, mode: Mode) {
-        self.other_wants = Some(self.wants().iter().map(|&want| Want { mode, ..want }).collect());
+        self.rare.edit().other_wants = Some(self.wants().iter().map(|&want| Want { mode, ..want }).collect());
     }
 
     /// In a kept snapshot it has wanted only to read, whatever it declared.
     pub fn take_turns(&mut self) {
-        if std::mem::take(&mut self.place.takes_snapshot) && self.strayed {
+        if std::mem::take(&mut self.place.takes_snapshot) && self.rare.strayed {
             self.want_also(&self.place.declared.clone());
         }
     }
@@ -45,7 +45,8 @@ impl Txn {
     }
 
     pub fn want_what_its_run_needs(&mut self) {
-        (self.other_wants, self.strayed) = (Some(self.what_its_run_needs()), true);
+        self.rare.edit().other_wants = Some(self.what_its_run_needs());
+        self.rare.edit().strayed = true;
     }
 
     /// It has not strayed by that.
@@ -72,7 +73,7 @@ impl Txn {
     /// Adds to what it wants whatever its body, which has `read` so many, is likely to discover next.
     #[inline(never)]
     pub fn read_ahead(&mut self, cx: &mut Context, read_ahead: &ReadAhead, read: usize, room: usize) {
-        let Some(walk) = &mut self.walk else { return };
+        let Some(walk) = &mut self.rare.edit().walk else { return };
         let guesses = read_ahead.guess(walk, read, room).to_vec();
         if !guesses.is_empty() {
             cx.reached(Rare::ObjectsFetchedAhead);

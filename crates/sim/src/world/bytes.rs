@@ -95,6 +95,7 @@ impl Bytes {
         if self.polls.is_multiple_of(POLLS_PER_WEIGHING) {
             self.weigh_hub(id, node);
             self.weigh_member(id, node);
+            node.client().check();
         }
     }
 
