@@ -25,10 +25,14 @@ pub(crate) enum Resolved {
 impl Net {
     /// Has the link dialled, unless it has a connection or is about to.
     pub(super) fn ensure_route<'a>(&mut self, id: LinkId, member: impl Fn(NodeId) -> Option<&'a Member>) {
-        let link = self.links.entry(id).or_default();
-        if link.route != Route::None {
-            return;
+        if self.links.get(&id).is_none_or(|link| link.route == Route::None) {
+            self.plan_dial(id, member);
         }
+    }
+
+    #[cold]
+    fn plan_dial<'a>(&mut self, id: LinkId, member: impl Fn(NodeId) -> Option<&'a Member>) {
+        let link = self.links.entry(id).or_default();
         let (listed, filed) = (member(id.0).cloned(), self.config.node(id.0).ok().map(NodeConfig::member));
         let has_moved = |node| {
             let both = member(node).zip(self.config.node(node).ok());

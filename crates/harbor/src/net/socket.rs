@@ -6,6 +6,7 @@ use crate::os::Mutex;
 use crate::tls;
 use harbor_core::NodeId;
 use rustix::buffer::spare_capacity;
+use rustix::net::{RecvFlags, SendFlags};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -86,7 +87,9 @@ impl Socket {
             count_read(rustix::io::read(&self.stream, spare_capacity(backlog)).map_err(io::Error::from))?;
             return Ok(None);
         }
-        let count = count_read(self.stream.read(scratch))?;
+        // The C library's wrappers lie on pages of their own, which a node that has slept must find again.
+        let received = rustix::net::recv(&self.stream, &mut *scratch, RecvFlags::empty());
+        let count = count_read(received.map(|(count, _)| count).map_err(io::Error::from))?;
         let bytes = &scratch[..count];
         let Some(session) = &mut self.tls else {
             if backlog.is_empty() {
@@ -194,6 +197,7 @@ impl HandshakeStep {
     }
 }
 
+#[inline(never)]
 fn decrypt(session: &mut rustls::Connection, mut bytes: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
     while !bytes.is_empty() {
         if session.read_tls(&mut bytes)? == 0 {
@@ -222,7 +226,7 @@ impl Write for Quiet<'_> {
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        self.0.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+        Ok(rustix::net::sendmsg(self.0, slices, &mut Default::default(), SendFlags::NOSIGNAL)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -49,7 +49,7 @@ pub(crate) struct Driver {
     pub(super) turn_deadline: Duration,
     pub(super) inbox: Arc<Inbox>,
     pub(super) procedures: Arc<Procedures>,
-    timers: Timers,
+    pub(super) timers: Timers,
     /// The last view, and whether this node was its leader.
     view_noted: (ViewId, bool),
     /// Counts the views that a restore may have asked for. It rises before any body runs in such a view.
@@ -173,7 +173,12 @@ impl Driver {
     pub fn guarded<T>(&mut self, action: impl FnOnce(&mut Driver) -> T) -> Option<T> {
         self.resources.as_ref().ok()?;
         let result = catch_unwind(AssertUnwindSafe(|| action(self)));
-        result.map_err(|panic| self.stop(Err(format!("a bug in Harbor: {}", panic_message(&*panic))))).ok()
+        result.map_err(|panic| self.stop_for_bug(panic)).ok()
+    }
+
+    #[cold]
+    fn stop_for_bug(&mut self, panic: Box<dyn std::any::Any + Send>) {
+        self.stop(Err(format!("a bug in Harbor: {}", panic_message(&*panic))));
     }
 
     /// The node, for giving it an input.
@@ -223,28 +228,10 @@ impl Driver {
     pub(super) fn gather_inputs(&mut self, now: Time) {
         let mut inputs = std::mem::take(&mut self.inputs);
         self.inbox.take(&mut inputs);
-        let (mut unwanted, mut cancelled) = (Vec::new(), Vec::new());
-        for input in inputs.drain(..) {
-            match (input, &mut self.resources) {
-                (Input::Submit(open), _) => self.submit(now, open),
-                (Input::Withdraw(id), _) => unwanted.extend(id.get()),
-                (Input::Cancel(txn), _) => cancelled.push(txn),
-                (Input::Timer(due, callback), _) => self.timers.insert(due, callback),
-                (Input::Wake(run), _) => self.wake(now, run),
-                (Input::Disk(batch), Ok(Resources { disk: Some(disk), .. })) => disk.finish(batch),
-                (Input::Resolved(answer), Ok(resources)) => resources.net.resolved(now, answer),
-                (Input::Disk(_) | Input::Resolved(_), _) => {}
-                (Input::Line(opened), _) => self.take_line(now, *opened),
-                (Input::Report(report), _) => self.take_report(now, report),
-            }
+        if !inputs.is_empty() {
+            self.take_inputs(now, &mut inputs);
         }
         self.inputs = inputs;
-        if !unwanted.is_empty() {
-            self.client_mut().withdraw(now, &unwanted);
-        }
-        if !cancelled.is_empty() {
-            self.cancel(now, &cancelled);
-        }
         if let Ok(resources) = &mut self.resources {
             resources.net.tick(now);
         }
@@ -307,8 +294,10 @@ impl Driver {
 
     fn carry_out_effects(&mut self, now: Time) {
         let mut effects = std::mem::take(&mut self.effects);
-        let is_alone = self.node.view().is_some_and(|view| view.members.len() == 1);
-        self.pulse.beat(now, self.node.as_member().map_or(0, Node::absences), is_alone);
+        if Arc::strong_count(&self.pulse) > 1 {
+            let is_alone = self.node.view().is_some_and(|view| view.members.len() == 1);
+            self.pulse.beat(now, self.node.as_member().map_or(0, Node::absences), is_alone);
+        }
         self.note_view();
         self.mark_directory(&effects);
         for effect in effects.drain(..) {
@@ -336,6 +325,7 @@ impl Driver {
     }
 
     /// A restore may have begun. Whatever commits from now on must have looked for its marker.
+    #[cold]
     fn raise_restore_alert(&mut self) {
         self.restore_alerts.fetch_add(1, Ordering::SeqCst);
         self.node.client_mut().outdate_runs();
@@ -346,10 +336,14 @@ impl Driver {
             self.raise_restore_alert();
         }
         let is_leader = self.node.as_member().is_some_and(Node::is_leader);
-        let Some(view) = self.node.view().filter(|view| (view.id, is_leader) != self.view_noted).cloned()
-        else {
-            return;
-        };
+        if let Some(view) = self.node.view().filter(|view| (view.id, is_leader) != self.view_noted) {
+            self.note_new_view(view.clone(), is_leader);
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn note_new_view(&mut self, view: Arc<harbor_core::views::View>, is_leader: bool) {
         let (ViewId(last), _) = std::mem::replace(&mut self.view_noted, (view.id, is_leader));
         // A view that this node has missed may have had any reason.
         if last > 0 && view.id.0 > last && (view.reason.may_be_restore() || view.id.0 > last + 1) {
@@ -439,6 +433,7 @@ impl Driver {
     }
 
     /// Lets go of sockets and disk, and fails all that is open. The poller then runs the callbacks, and leaves.
+    #[cold]
     pub fn stop(&mut self, why: Result<(), String>) {
         if self.resources.is_err() {
             return;

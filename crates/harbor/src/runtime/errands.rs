@@ -7,25 +7,30 @@
 //! Invariant: from an errand's sending until its report is taken, the worker is awake and has a job, for all the pool knows.
 
 use super::driver::Driver;
-use super::workers::{Errand, Job, Letter, Report};
+use super::workers::{Errand, Job, Letter, Report, WorkerId};
 use harbor_core::Time;
+use harbor_core::client::RunId;
 
 impl Driver {
     /// Wakes the kept workers that have been given seats.
     pub(super) fn send_errands(&mut self) {
         while let Some((id, run)) = self.workers.next_seated() {
-            let demand = self.runs.running(run).map(|running| running.demand);
-            // One that shares threads may go on to others, while it has its interpreter's lock.
-            if demand.is_some_and(|demand| demand.shares) {
-                self.workers.send(id, Letter::Summons);
-                continue;
-            }
-            let now = self.clock.now();
-            self.workers.next_ready(id);
-            self.workers.begin_job(id, &Job::Run(run), demand, now);
-            let task = self.begin_task(now, run, id);
-            self.workers.send(id, Letter::Errand(Errand { run, demand, task }));
+            self.send_errand(id, run);
         }
+    }
+
+    #[inline(never)]
+    fn send_errand(&mut self, id: WorkerId, run: RunId) {
+        let demand = self.runs.running(run).map(|running| running.demand);
+        // One that shares threads may go on to others, while it has its interpreter's lock.
+        if demand.is_some_and(|demand| demand.shares) {
+            return self.workers.send(id, Letter::Summons);
+        }
+        let now = self.clock.now();
+        self.workers.next_ready(id);
+        self.workers.begin_job(id, &Job::Run(run), demand, now);
+        let task = self.begin_task(now, run, id);
+        self.workers.send(id, Letter::Errand(Errand { run, demand, task }));
     }
 
     pub(super) fn take_report(&mut self, now: Time, report: Report) {

@@ -30,6 +30,7 @@ pub struct GuestInfo {
 }
 
 impl Driver {
+    #[inline(never)]
     pub(super) fn operate_line(&mut self, line: LineId, op: LineOp) {
         // Each view brings a knock, so this keeps up with the members.
         let addresses = if let LineOp::Send(frame) = &op { self.addresses_for(frame) } else { None };

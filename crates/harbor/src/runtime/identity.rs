@@ -9,10 +9,14 @@ impl Driver {
     pub(super) fn mark_directory(&mut self, effects: &[Effect]) {
         let is_change =
             |effect: &Effect| matches!(effect, Effect::Disk(.., op) if !matches!(op, Op::Read { .. }));
-        if self.disk_format < Format::NEWEST
-            && effects.iter().any(is_change)
-            && let Ok(Resources { disk: Some(disk), .. }) = &self.resources
-        {
+        if self.disk_format < Format::NEWEST && effects.iter().any(is_change) {
+            self.upgrade_directory();
+        }
+    }
+
+    #[cold]
+    fn upgrade_directory(&mut self) {
+        if let Ok(Resources { disk: Some(disk), .. }) = &self.resources {
             match disk.directory.set_format(&self.config, self.node.status().id) {
                 Ok(()) => self.disk_format = Format::NEWEST,
                 Err(error) => self.stop(Err(error.to_string())),

@@ -16,6 +16,7 @@ mod errands;
 mod guests;
 mod identity;
 mod inbox;
+mod inputs;
 mod procedures;
 mod pulse;
 mod runs;

@@ -16,6 +16,15 @@ pub(super) struct StateLog {
 impl StateLog {
     /// Called after every poll, so it only compares, unless something has changed.
     pub fn note(&mut self, node: &Node) {
+        let id = |view: &Arc<View>| view.id;
+        if node.view().map(id) != self.view.as_ref().map(id) || node.is_serving() != self.serving {
+            self.write(node);
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn write(&mut self, node: &Node) {
         if let Some(view) = node.view().filter(|view| self.view.as_ref().is_none_or(|old| old.id != view.id))
         {
             let old = self.view.replace(view.clone());

@@ -126,9 +126,14 @@ impl TransactionStats {
             stages.body += trace.body;
             stages.log += trace.log;
         }
-        if total <= self.slow_after {
-            return;
+        if total > self.slow_after {
+            self.note_slow(total, trace, failure, names);
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn note_slow(&mut self, total: Duration, trace: Trace, failure: Option<Failure>, names: &Names) {
         if self.last_warning.is_none_or(|last| last.elapsed() > SLOW_WARNING_GAP) {
             self.last_warning = Some(Instant::now());
             warn_of(total, trace, failure);

@@ -13,7 +13,7 @@ use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
 use harbor_core::client::{
-    Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Timeliness, Trace,
+    Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Timeliness, Trace, TxnId,
 };
 use harbor_core::memory::Excuse;
 
@@ -43,6 +43,7 @@ impl Driver {
         }
     }
 
+    #[cold]
     pub(super) fn refuse(&mut self, open: Box<Open>, failure: Failure) {
         self.finish(open, Err(failure.into()), Trace::default());
     }
@@ -50,6 +51,14 @@ impl Driver {
     pub(super) fn handle_call(&mut self, now: Time, call: Call) {
         match call {
             Call::Run(id, objects, thread, handing) => self.start_run(id, objects, thread, handing),
+            Call::Done(txn, result, trace) => self.end(now, txn, result, trace),
+            rarer => self.handle_rarer_call(now, rarer),
+        }
+    }
+
+    #[inline(never)]
+    fn handle_rarer_call(&mut self, now: Time, call: Call) {
+        match call {
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
                     self.runs.open.insert(id.txn, Open::new(Submission::bare(now, body)));
@@ -73,22 +82,22 @@ impl Driver {
                     running.abandon(&mut self.workers);
                 }
             }
-            Call::Done(txn, result, trace) => {
-                let open = self.runs.open.remove(&txn).expect("a transaction ends once");
-                self.workers.drop_claim(txn);
-                let took = if open.waiter.is_some() { trace.total() } else { now - open.submission.since };
-                self.runs.slow.note(now, open.submission.body_type, trace.body);
-                self.stats.record(now, took, trace, result.err(), &open.submission.names);
-                let result = result.map_err(|failure| match (failure, &open.waiter) {
-                    (Failure::DeadlineMissed, _) if open.is_cancelled() => Error::Cancelled,
-                    (Failure::DeadlineMissed, Some(_)) if self.inbox.is_draining() => {
-                        Failure::Unavailable.into()
-                    }
-                    _ => failure.into(),
-                });
-                self.finish(open, result, trace);
-            }
+            Call::Run(..) | Call::Done(..) => unreachable!("those are usual"),
         }
+    }
+
+    fn end(&mut self, now: Time, txn: TxnId, result: Result<(), Failure>, trace: Trace) {
+        let open = self.runs.open.remove(&txn).expect("a transaction ends once");
+        self.workers.drop_claim(txn);
+        let took = if open.waiter.is_some() { trace.total() } else { now - open.submission.since };
+        self.runs.slow.note(now, open.submission.body_type, trace.body);
+        self.stats.record(now, took, trace, result.err(), &open.submission.names);
+        let result = result.map_err(|failure| match (failure, &open.waiter) {
+            (Failure::DeadlineMissed, _) if open.is_cancelled() => Error::Cancelled,
+            (Failure::DeadlineMissed, Some(_)) if self.inbox.is_draining() => Failure::Unavailable.into(),
+            _ => failure.into(),
+        });
+        self.finish(open, result, trace);
     }
 
     fn start_run(&mut self, id: RunId, objects: Objects, thread: Thread, handing: Handing) {
@@ -134,6 +143,7 @@ impl Driver {
     }
 
     /// A hosted run may not pause, so its first step is its last.
+    #[inline(never)]
     fn end_hosted(&mut self, now: Time, run: RunId, progress: Progress<Returned>) {
         let end = match progress {
             Progress::Finished(Step::Finished { writes, .. }, Ok(result)) => {
@@ -222,6 +232,7 @@ impl Driver {
     }
 
     /// The run's waker has been called.
+    #[inline(never)]
     pub(super) fn wake(&mut self, now: Time, run: RunId) {
         let Some(running) = self.runs.running(run) else { return };
         running.woken = !std::mem::take(&mut running.waits_for_waker);

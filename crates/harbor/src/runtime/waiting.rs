@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 impl Driver {
     /// Call it once the node has had the body's `Step::Wait` or `Step::HeldUp`.
+    #[inline(never)]
     pub(super) fn note_wait(&mut self, now: Time, txn: TxnId, is_held_up: bool) {
         let Some(open) = self.runs.open.get_mut(&txn) else { return };
         let Open { submission, waiter, .. } = &mut **open;
@@ -62,6 +63,7 @@ impl Driver {
     }
 }
 
+#[inline(never)]
 pub(super) fn subscribe(cancel: Cancel, inbox: &Arc<Inbox>, txn: TxnId) -> Subscription {
     let inbox = inbox.clone();
     cancel.subscribe(move || inbox.post(Input::Cancel(txn)))

@@ -32,7 +32,7 @@ impl WorkerPool {
     /// needs that. Returns the runs that it has set aside. Only the poller calls this.
     pub(in crate::runtime) fn assign(&mut self, spawn: Spawn) -> Vec<RunId> {
         self.fill_seats();
-        if self.held_back_until.is_none() {
+        if self.held_back_until.is_none() && !(self.dedicated.is_empty() && self.set_aside.is_empty()) {
             self.place_waiting_runs(spawn);
         }
         let mut set_aside = Vec::new();
@@ -58,6 +58,7 @@ impl WorkerPool {
     }
 
     /// The holder of the token may have one seat more than there are.
+    #[cold]
     fn place_waiting_runs(&mut self, spawn: Spawn) {
         while let Some(&run) = self.dedicated.first().filter(|_| self.seats_taken() <= self.seats())
             && let Some(id) = self.spare_worker(spawn).or(self.free_poller())
@@ -94,9 +95,13 @@ impl WorkerPool {
     /// Has a worker that is not kept be the poller, or else the watchdog.
     fn appoint_poller(&mut self, spawn: Spawn) {
         // A kept one passes its seat on.
-        if !self.poller.map_or_else(|| self.has_seat(), |id| self.slots[id].is_kept()) {
-            return;
+        if self.poller.map_or_else(|| self.has_seat(), |id| self.slots[id].is_kept()) {
+            self.replace_poller(spawn);
         }
+    }
+
+    #[inline(never)]
+    fn replace_poller(&mut self, spawn: Spawn) {
         self.poller = match self.idle.first().copied() {
             Some((paused, id)) if paused == 0 || self.idle.len() >= MOST_IDLE => Some(id),
             best => self.add_worker(spawn).or(best.map(|(_, id)| id)),
@@ -114,6 +119,7 @@ impl WorkerPool {
         self.poller.filter(|&id| self.slots[id].is_free())
     }
 
+    #[cold]
     fn add_worker(&mut self, spawn: Spawn) -> Option<WorkerId> {
         let id = self.vacant.last().copied().unwrap_or(self.slots.len());
         let worker = Worker { state: WorkerState::Asleep, ..Worker::default() };
@@ -130,6 +136,7 @@ impl WorkerPool {
     }
 
     /// Gives a run to a worker that has no other, and keeps the worker for the run's transaction until a run begins.
+    #[inline(never)]
     pub(super) fn hand(&mut self, id: WorkerId, run: RunId, has_token: bool) {
         self.claims.insert(run.txn, id);
         (self.slots[id].is_claimed, self.slots[id].has_token) = (true, has_token);
@@ -241,6 +248,7 @@ impl WorkerPool {
         }
     }
 
+    #[inline(never)]
     fn wake_up(&mut self, id: WorkerId) {
         let worker = &mut self.slots[id];
         match std::mem::replace(&mut worker.state, WorkerState::Awake) {
