@@ -36,6 +36,28 @@ A note has a subject, which is a name, everything or unknown. Messages that a tr
 While nothing is watched, a record costs one test of an empty list. Stamps travel in a field that objects had already.
 In a trial of the design with every `SET` watched, the log took twice the bytes, and the nodes 9 to 29% more processor time.
 
+These are of e2ea87f2, a release build, under `nice` on 32 cores that others kept at a load of 80 to 107. So they bound the costs, and no more.
+Five nodes ran `crates/harbor/examples/feed_times.rs` in turn, for 5 s each. It fails unless every reader gets each commit once, in one order. A delay runs from the writer's acknowledgement to the reader, and its median was under 1 ms in every run.
+
+| Writers | Readers | Commits a second, in three runs | p99 delay, ms |
+|--:|--:|---|---|
+| 256 | Nothing is watched | 22,692 / 21,436 / 20,280 | |
+| 256 | 1 | 21,654 / 20,629 / 22,627 | 8.4 / 17 / 22 |
+| 8 | 1 | 1,663 / 1,499 / 1,339 | 13 / 5.4 / 9.6 |
+| 1 | 1,000 | 150 / 146 / 152 | 17 / 17 / 18 |
+
+The aim was a p99 of 10 ms. **It was missed in six runs of nine,** and has not been tried on a quiet machine. `harbor changes` caught up on 215,500 of those commits in 3.5 s.
+
+The main job was run at a tenth of its rate, with `--nodes 48 --objects 500000 --rate-scale 0.1 --warmup 8 --duration 10`. All four runs verified, and committed all that was offered.
+
+| | p99, ms | Processor time for a commit, µs |
+|---|---|---|
+| Nothing is watched | 392 / 259 | 232 / 269 |
+| Every key is, with one `harbor changes` | 3,020 / 345 | 195 / 316 |
+
+That reader began with the loading of the objects, and had not caught up when the runs ended. We do not know whether the 3 s came from the feed or from the machine.
+The aim of three quarters of the rate with every key watched **has not been measured on 600 nodes.** The disk is near its limit there already, so twice the bytes may well miss it.
+
 ## How we know
 `harbor sim --feed` keeps three mirrors through every kind of fault, and compares each with the committed history after every commit. Its operator sometimes keeps little, or stops watching; otherwise no reader may be refused.
 300 seeds had 317,199 transactions and 1,874 views.
@@ -47,9 +69,12 @@ In a trial of the design with every `SET` watched, the log took twice the bytes,
 | Pieces are dropped with no floor | 7 |
 | An object leaves its hub unstamped | 2 |
 
-The simulator has objects and no keys. So `tree/diff/tests.rs` applies random edits to collections and replays their notes, and [the audit](audit.md) has mirrors on real processes.
+The simulator has objects and no keys. So `tree/diff/tests.rs` applies random edits to collections and replays their notes, and [the audit](audit.md) has mirrors on real processes, through blackouts, changes of members and restores.
+Once, a script sent 15,000 random Redis commands, blocks and scripts to three nodes, and compared a mirror with what Redis's own reads gave, 1,417 times. They never differed.
+And a million keys that b3ee2c13 had written, some 15 of them under reserved ids by chance, all read back after the upgrade.
 
 ## What we got wrong
 - **A guest described its changes as the simulator did,** by object id, since only a member was given the library's describer. Its commits were then missing from the feed, with no error. The first test of a mirror beside a writing guest found it, before users could read.
   The default now describes every change as unknown, so such a slip is a gap.
+- A hash's values came with the byte that gives their field's place. A snapshot is described by the same code, so comparing a mirror with one could not show that. A test with the expected JSON did.
 - The design's planted bug, a note that outlives a rollback, cannot be written once notes are derived. The void record took its place.
