@@ -10,7 +10,7 @@
 //! Every operation goes by the path, so a keeper counts only what the next start would find there.
 
 use super::directory::{SyncedLayout, sync_parents};
-use super::file::{Aligned, Handle, open_direct, with_descriptor};
+use super::file::{Aligned, Handle, open_direct, read_pages, with_descriptor};
 use super::owner;
 use crate::config::{Config, NodeConfig};
 use crate::error::{Error, Result};
@@ -25,7 +25,6 @@ use siphasher::sip::SipHasher13;
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
-use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -218,10 +217,13 @@ impl Store {
     }
 
     fn open_file(&self, file: StoreFile, flags: OFlags) -> io::Result<Handle> {
-        let (path, flags) = (self.path_of(file), flags | OFlags::RDWR | OFlags::CLOEXEC);
-        let open = |direct| Ok(rustix::fs::open(&path, flags | direct, Mode::RUSR | Mode::WUSR)?.into());
+        let open = |direct| self.open_with(file, flags | OFlags::RDWR | direct);
         let layout = self.synced_layouts.lock().entry(file).or_default().clone();
         Handle::new(open_direct(true, open)?, layout, self.syncs)
+    }
+
+    fn open_with(&self, file: StoreFile, flags: OFlags) -> io::Result<fs::File> {
+        Ok(rustix::fs::open(self.path_of(file), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
     }
 
     fn sync(&self, file: StoreFile, handle: &mut Handle) -> io::Result<()> {
@@ -269,19 +271,19 @@ impl Store {
 
     fn read(&self, file: StoreFile, ranges: &[(u64, u32)]) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; ranges.iter().map(|&(_, len)| len as usize).sum()];
-        let opened = with_descriptor(|| fs::File::open(self.path_of(file)));
-        let Some(opened) = or_default_if_gone(opened.map(Some))? else { return Ok(bytes) };
-        fadvise(&opened, 0, None, Advice::Random)?;
+        let opened = open_direct(true, |direct| self.open_with(file, OFlags::RDONLY | direct));
+        let Some((opened, is_direct)) = or_default_if_gone(opened.map(Some))? else { return Ok(bytes) };
+        // It is the disk that must have them. Dropping pages that a neighbour has just read takes a call on every core.
+        if !is_direct {
+            fadvise(&opened, 0, None, Advice::DontNeed)?;
+        }
         let (file_len, mut rest) = (opened.metadata()?.len(), &mut bytes[..]);
         for &(offset, len) in ranges {
             let range = rest.split_off_mut(..len as usize).expect("the lengths were added up");
-            let there = file_len.saturating_sub(offset).min(len.into());
-            // It is the disk that must have them, and not the page cache.
-            let start = offset / ALIGN as u64 * ALIGN as u64;
-            let pages = (offset - start + there).next_multiple_of(ALIGN as u64);
-            fadvise(&opened, start, NonZero::new(pages), Advice::DontNeed)?;
-            count_system_call();
-            opened.read_exact_at(&mut range[..there as usize], offset)?;
+            let (skip, end) = (offset % ALIGN as u64, file_len.min(offset + u64::from(len)));
+            let pages = read_pages(&opened, offset - skip, end.saturating_sub(offset - skip) as usize)?;
+            let found = pages.get(skip as usize..).unwrap_or_default();
+            range[..found.len()].copy_from_slice(found);
         }
         Ok(bytes)
     }
