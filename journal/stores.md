@@ -37,6 +37,10 @@ The roster of a tenure only grows, and a pack has a slice for a member that is d
 It answers its hub's pings, and once in 112 epochs it *follows*: it reads the mark and a head or two, lists its slices, and moves its bookmark. Members take turns at that.
 Each head lists the 128 packs before it, so a damaged head hides no other pack. A slot of `marks` has room for seven bookmarks. After more tenures than that within the log's length, a member writes for itself until the log is trimmed.
 
+## Reading
+A pack has one epoch of all members, so one member's slices lie far apart, and each is a read of its own. With 600 nodes on one disk, a cold start asked for a million of them, and nothing committed for over 14 s.
+So a fetch for a recovery, and the audit after a start of all, read the packs whole and through the page cache, once for all their members. A lone restart and the scrub ask the disk for their own slices alone.
+
 ## Options
 | Option | Why not |
 |---|---|

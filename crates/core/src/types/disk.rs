@@ -91,7 +91,18 @@ pub enum Op {
     ReadStore {
         file: StoreFile,
         ranges: Vec<(u64, u32)>,
+        readers: StoreReaders,
     },
+}
+
+/// Who reads those packs about now. A member's slices lie far apart, so alone it takes the disk a seek for each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StoreReaders {
+    /// The disk is asked.
+    #[default]
+    One,
+    /// The packs are read whole, and once for all. What is returned may have left the disk at any time since the start.
+    All,
 }
 
 /// A driver [encodes](StoreContents::encode) it as the result of [`Op::Survey`].

@@ -18,13 +18,16 @@ use crate::os::{
     Mounts, Syncs, count_system_call, is_file_or_draft, kernel_name, may_be_on_ext4, sync_all, write_private,
 };
 use harbor_core::ViewId;
-use harbor_core::disk::{ALIGN, Op, SharedBytes, StoreContents, StoreFile, StoreId, Tenure, YES};
+use harbor_core::disk::{
+    ALIGN, Op, SharedBytes, StoreContents, StoreFile, StoreId, StoreReaders, Tenure, YES,
+};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, Mode, OFlags, fadvise};
 use siphasher::sip::SipHasher13;
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
+use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -34,6 +37,8 @@ const MARKS: &str = "marks";
 const SEALS: &str = "seals";
 /// Each separate page of a write takes a place in the disk's queue.
 const HUGE_PAGE: usize = 2 << 20;
+/// The kernel may read no more than this ahead for one request.
+const READ_AHEAD: u64 = 128 << 10;
 
 pub(crate) struct Store {
     pub path: PathBuf,
@@ -101,7 +106,15 @@ impl Store {
             .into_iter()
             .try_for_each(|name| folders.create(self.path.join(name)))
             .map_err(text)?;
-        self.sync_everything().map_err(text)
+        self.sync_everything().and_then(|()| self.forget_cached_packs()).map_err(text)
+    }
+
+    /// A start checks that the disk has them.
+    fn forget_cached_packs(&self) -> io::Result<()> {
+        files_in(&self.path, &[SEGMENTS])?.into_iter().try_for_each(|file| {
+            let opened = fs::File::open(self.path_of(file));
+            or_default_if_gone(opened.and_then(|opened| Ok(fadvise(opened, 0, None, Advice::DontNeed)?)))
+        })
     }
 
     /// A fresh copy may be only in the page cache. The node is about to trust it, and that it will be found again.
@@ -152,7 +165,7 @@ impl Store {
             (Op::Survey { seals_before, lists_segments }, _) => {
                 return Ok(self.survey(seals_before, lists_segments)?.encode());
             }
-            (Op::ReadStore { file, ranges }, _) => return self.read(file, &ranges),
+            (Op::ReadStore { file, ranges, readers }, _) => return self.read(file, &ranges, readers),
             (Op::Keep { offset, parts, mark }, Some(file)) => self
                 .keep(file, handle, offset, &parts, &mark)
                 .map(|counts| Vec::from_iter(counts.then_some(YES))),
@@ -260,24 +273,32 @@ impl Store {
         let mut contents = StoreContents { sealed_before, ..StoreContents::default() };
         for file in files_in(&self.path, &[MARKS, SEGMENTS][..1 + usize::from(lists_segments)])? {
             match file {
-                StoreFile::Marks(tenure) => {
-                    contents.marks.push((tenure, self.read(file, &[(0, 2 * ALIGN as u32)])?.into()))
-                }
+                StoreFile::Marks(tenure) => contents
+                    .marks
+                    .push((tenure, self.read(file, &[(0, 2 * ALIGN as u32)], StoreReaders::One)?.into())),
                 StoreFile::Segment(tenure, segment) => contents.segments.push((tenure, segment)),
             }
         }
         Ok(contents)
     }
 
-    fn read(&self, file: StoreFile, ranges: &[(u64, u32)]) -> io::Result<Vec<u8>> {
+    fn read(&self, file: StoreFile, ranges: &[(u64, u32)], readers: StoreReaders) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; ranges.iter().map(|&(_, len)| len as usize).sum()];
-        let opened = open_direct(true, |direct| self.open_with(file, OFlags::RDONLY | direct));
+        let is_alone = readers == StoreReaders::One;
+        let opened = open_direct(is_alone, |direct| self.open_with(file, OFlags::RDONLY | direct));
         let Some((opened, is_direct)) = or_default_if_gone(opened.map(Some))? else { return Ok(bytes) };
+        let (file_len, mut rest) = (opened.metadata()?.len(), &mut bytes[..]);
         // It is the disk that must have them. Dropping pages that a neighbour has just read takes a call on every core.
-        if !is_direct {
+        if is_alone && !is_direct {
             fadvise(&opened, 0, None, Advice::DontNeed)?;
         }
-        let (file_len, mut rest) = (opened.metadata()?.len(), &mut bytes[..]);
+        if let (false, Some(&(first, _)), Some(&(last, _))) = (is_alone, ranges.first(), ranges.last()) {
+            // And no further, where the keeper may be writing.
+            fadvise(&opened, 0, None, Advice::Random)?;
+            for start in (first..last.min(file_len)).step_by(READ_AHEAD as usize) {
+                fadvise(&opened, start, NonZero::new(READ_AHEAD.min(last - start)), Advice::WillNeed)?;
+            }
+        }
         for &(offset, len) in ranges {
             let range = rest.split_off_mut(..len as usize).expect("the lengths were added up");
             let (skip, end) = (offset % ALIGN as u64, file_len.min(offset + u64::from(len)));

@@ -3,7 +3,7 @@
 use super::*;
 use crate::config::{Config, NodeConfig, Secret};
 use crate::os::Events;
-use harbor_core::disk::{ALIGN, StoreContents, StoreFile, Tenure, YES};
+use harbor_core::disk::{ALIGN, StoreContents, StoreFile, StoreReaders, Tenure, YES};
 use harbor_core::{NodeId, ViewId};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -156,11 +156,28 @@ fn what_a_store_lacks_reads_as_zeros() {
     let (dir, mut member, mut keeper) = neighbours();
     assert!(keeper.keep(3));
     let ranges = vec![(3 * ALIGN as u64 - 1, 3), (4 * ALIGN as u64 - 1, 2), (1 << 30, 1)];
-    let read = || Op::ReadStore { file: SEGMENT, ranges: ranges.clone() };
-    assert_eq!(member.perform(File::StoreReads, read()).unwrap(), [0, 3, 3, 3, 0, 0]);
+    let mut read = || {
+        [StoreReaders::One, StoreReaders::All].map(|readers| {
+            member
+                .perform(File::StoreReads, Op::ReadStore { file: SEGMENT, ranges: ranges.clone(), readers })
+                .unwrap()
+        })
+    };
+    assert_eq!(read(), [[0, 3, 3, 3, 0, 0]; 2]);
     std::fs::remove_dir_all(dir.path().join("store")).unwrap();
-    assert_eq!(member.perform(File::StoreReads, read()).unwrap(), [0; 6]);
+    assert_eq!(read(), [[0; 6]; 2]);
     assert!(member.survey(6).marks.is_empty() && !keeper.keep(1));
+}
+
+#[test]
+fn a_pack_is_read_though_its_pages_were_read_for_all_before_it_was_written() {
+    let (_dir, mut member, mut keeper) = neighbours();
+    let ranges = vec![(ALIGN as u64, 1), (3 * ALIGN as u64, 1)];
+    let read = || Op::ReadStore { file: SEGMENT, ranges: ranges.clone(), readers: StoreReaders::All };
+    assert!(keeper.keep(1));
+    assert_eq!(member.perform(File::StoreReads, read()).unwrap(), [1, 0]);
+    assert!(keeper.keep(3));
+    assert_eq!(member.perform(File::StoreReads, read()).unwrap(), [1, 3]);
 }
 
 #[test]

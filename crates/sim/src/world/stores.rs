@@ -204,7 +204,7 @@ impl<B: Body> World<B> {
                 }
                 Ok(contents.encode())
             }
-            Op::ReadStore { file, ranges } => {
+            Op::ReadStore { file, ranges, .. } => {
                 let mut bytes = Vec::new();
                 for (offset, len) in ranges {
                     let end = bytes.len() + len as usize;

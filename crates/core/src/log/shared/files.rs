@@ -5,7 +5,7 @@
 
 use super::layout::{HEAD_BYTES, PackHead};
 use crate::context::Context;
-use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, Tenure};
+use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, StoreReaders, Tenure};
 use crate::types::recovery_point::History;
 use crate::types::{Epoch, Rare};
 use std::collections::{BTreeMap, VecDeque};
@@ -151,7 +151,11 @@ impl Leftovers {
     fn read_next(&mut self, cx: &mut Context) {
         self.reading = self.unread.pop().map(|(tenure, segment)| {
             let (file, ranges) = (StoreFile::Segment(tenure, segment), vec![(0, HEAD_BYTES as u32)]);
-            (cx.disk(File::StoreReads, Op::ReadStore { file, ranges }), tenure, segment)
+            (
+                cx.disk(File::StoreReads, Op::ReadStore { file, ranges, readers: StoreReaders::One }),
+                tenure,
+                segment,
+            )
         });
     }
 

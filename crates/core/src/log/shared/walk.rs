@@ -2,7 +2,7 @@
 
 use super::layout::{HEAD_BYTES, LISTED_IN_HEAD, LISTED_IN_MARK, PackEntry, PackHead, PackPlace, StoreMark};
 use crate::context::Context;
-use crate::types::disk::{File, Op, OpId, StoreFile, Tenure};
+use crate::types::disk::{File, Op, OpId, StoreFile, StoreReaders, Tenure};
 use crate::types::recovery_point::{Span, ViewTag};
 use crate::types::{Epoch, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,7 +70,7 @@ impl PackWalk {
         self.reading = place.map(|place| {
             let file = StoreFile::Segment(self.tenure, place.segment);
             let ranges = vec![(place.offset(), HEAD_BYTES as u32)];
-            (cx.disk(File::Store, Op::ReadStore { file, ranges }), place)
+            (cx.disk(File::Store, Op::ReadStore { file, ranges, readers: StoreReaders::One }), place)
         });
         self.reading.is_some()
     }

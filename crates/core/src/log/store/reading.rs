@@ -7,7 +7,7 @@ use super::record::{self, Address, DiskRecord, Key, OtherVersion};
 use super::{DiskPlace, FragmentStore, LogMarks};
 use crate::context::Context;
 use crate::log::shared::layout;
-use crate::types::disk::{ALIGN, File, Op, OpId, StoreFile};
+use crate::types::disk::{ALIGN, File, Op, OpId, StoreFile, StoreReaders};
 use crate::types::recovery_point::{Span, ViewTag};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -35,10 +35,13 @@ impl Reading {
         cx: &mut Context,
         mut batches: impl Iterator<Item = (&'a Key, &'a DiskPlace)>,
         most_bytes: u64,
+        readers: StoreReaders,
     ) -> Option<Reading> {
         let (&key, &first) = batches.next()?;
         let segment = match first.file {
-            File::Kept(file) => return Some(Reading::of_slices(cx, file, (key, first), batches, most_bytes)),
+            File::Kept(file) => {
+                return Some(Reading::of_slices(cx, file, (key, first), batches, most_bytes, readers));
+            }
             _ => first.own_segment()?,
         };
         let (mut expected, mut end) = (vec![(key, first)], first.end());
@@ -61,6 +64,7 @@ impl Reading {
         first: (Key, DiskPlace),
         rest: impl Iterator<Item = (&'a Key, &'a DiskPlace)>,
         most_bytes: u64,
+        readers: StoreReaders,
     ) -> Reading {
         let (mut expected, mut len) = (vec![first], u64::from(first.1.len));
         for (&key, &place) in rest.take_while(|(_, place)| place.file == first.1.file) {
@@ -72,7 +76,8 @@ impl Reading {
         }
         // However short, each takes the disk as long as a page.
         let (mut pieces, mut ranges, mut bytes) = (VecDeque::new(), Vec::new(), 0);
-        let mut read = |ranges| pieces.push_back(cx.disk(File::StoreReads, Op::ReadStore { file, ranges }));
+        let mut read =
+            |ranges| pieces.push_back(cx.disk(File::StoreReads, Op::ReadStore { file, ranges, readers }));
         for (_, place) in &expected {
             for done in (0..place.len).step_by(PIECE_BYTES) {
                 if bytes >= PIECE_BYTES {
@@ -151,7 +156,8 @@ impl FragmentStore {
     /// Reads the first of these epochs, and as many of the rest as lie right behind it.
     pub fn read(&self, cx: &mut Context, tag: ViewTag, epochs: Span) -> Option<Reading> {
         let batches = self.index.range((tag, epochs.first)..=(tag, epochs.last));
-        self.holds(tag, epochs.first).then(|| Reading::of_stretch(cx, batches, u64::MAX))?
+        self.holds(tag, epochs.first)
+            .then(|| Reading::of_stretch(cx, batches, u64::MAX, StoreReaders::All))?
     }
 
     /// Forgets the batches that the read proves damaged, and the slices that it makes suspects.

@@ -10,7 +10,7 @@ use super::{FragmentStore, Reading};
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::types::Time;
-use crate::types::disk::{ALIGN, OpId};
+use crate::types::disk::{ALIGN, OpId, StoreReaders};
 use std::ops::Bound;
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl FragmentStore {
         }
         let rest =
             self.index.range((scrub.cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let Some(reading) = Reading::of_stretch(cx, rest, batch_bytes(cx) as u64) else {
+        let Some(reading) = Reading::of_stretch(cx, rest, batch_bytes(cx) as u64, StoreReaders::One) else {
             return Time::NEVER;
         };
         scrub.last = Some((cx.now, reading.len));

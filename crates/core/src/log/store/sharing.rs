@@ -7,7 +7,7 @@ use super::record::Key;
 use super::{DiskPlace, FragmentStore, Reading};
 use crate::context::Context;
 use crate::log::shared::{SeatOffer, StoreNews, StoreReader};
-use crate::types::disk::{File, OpId, Tenure};
+use crate::types::disk::{File, OpId, StoreReaders, Tenure};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{History, LogPosition, RecoveryPoint};
 use crate::types::{Epoch, Rare, ViewId};
@@ -161,7 +161,8 @@ impl FragmentStore {
     /// Those in the last segment.
     fn read_tail(&mut self, cx: &mut Context) {
         let newest = self.sharing.unaudited.iter().rev().filter_map(|key| self.index.get_key_value(key));
-        self.sharing.tail = Reading::of_stretch(cx, newest, cx.settings.limits.segment_bytes);
+        self.sharing.tail =
+            Reading::of_stretch(cx, newest, cx.settings.limits.segment_bytes, StoreReaders::One);
     }
 
     pub(super) fn store_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
