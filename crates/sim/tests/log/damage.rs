@@ -268,6 +268,18 @@ fn a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_disk
     expect_gap(&mut story);
 }
 
+#[test]
+fn a_damaged_last_write_is_missed_though_its_store_has_lost_its_marks() {
+    use harbor_core::disk::{File, StoreFile};
+    let (mut story, hub) = without_a_packed_write();
+    let files = story.save_store(hub);
+    let marks = files.list().into_iter().filter(|file| matches!(file, File::Kept(StoreFile::Marks(_))));
+    story.rewind_store(hub, marks.fold(files, |files, marks| files.without(marks)));
+    super::stores::expect_refusal(&mut story, |it| {
+        matches!(it, Trouble::Gap { .. } | Trouble::DisksLost { .. })
+    });
+}
+
 /// With its hub.
 fn without_a_packed_write() -> (Story, NodeId) {
     const LAST: i64 = 0x1122_3344_5566_7788;

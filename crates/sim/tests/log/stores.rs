@@ -85,7 +85,7 @@ fn expect_only_packs(story: &mut Story, members: &[NodeId]) {
     }
 }
 
-fn expect_refusal(story: &mut Story, is_expected: impl Fn(&Trouble) -> bool) {
+pub(super) fn expect_refusal(story: &mut Story, is_expected: impl Fn(&Trouble) -> bool) {
     start_all(story);
     assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))), "it serves an old value");
     let up = story.nodes().into_iter().filter(|&node| story.is_up(node));

@@ -27,7 +27,7 @@ pub(super) struct MemberStream {
     /// Since when it has owed an answer: to a batch, or to the news that its stream is broken.
     owes_since: Time,
     /// Its store, by its place among the cell's. `None` until it has named one, and once its stream is broken.
-    pub share: Option<(usize, Seating)>,
+    pub share: Option<(usize, PlaceInStore)>,
     /// It was last told to follow that when this epoch was marked.
     pub followed: Epoch,
     /// It was last pinged when this epoch was the next.
@@ -50,7 +50,7 @@ pub(super) struct Dealt {
 
 /// A member's part in the present tenure of its store. It writes for itself until it has joined.
 #[derive(Clone, Copy)]
-pub(super) enum Seating {
+pub(super) enum PlaceInStore {
     Waiting,
     /// The packs from that epoch on have a slice for it.
     Seated {
@@ -116,13 +116,13 @@ impl MemberStream {
     /// Its store, if its batch of that epoch goes there.
     pub fn store_for(&self, epoch: Epoch) -> Option<usize> {
         self.share
-            .filter(|(_, share)| matches!(*share, Seating::Joined(from) if from <= epoch))
+            .filter(|(_, share)| matches!(*share, PlaceInStore::Joined(from) if from <= epoch))
             .map(|it| it.0)
     }
 
     /// What it has not been counted for is to be sent again.
     pub fn leave_tenure(&mut self) {
-        self.share.iter_mut().for_each(|(_, share)| *share = Seating::Waiting);
+        self.share.iter_mut().for_each(|(_, share)| *share = PlaceInStore::Waiting);
         let packed = self.unacknowledged.extract_if(.., |sent| sent.is_packed);
         self.next = packed.map(|sent| sent.epoch).fold(self.next, Epoch::min);
     }

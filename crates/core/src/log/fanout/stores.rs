@@ -8,7 +8,7 @@
 
 use super::Fanout;
 use super::keeping::StoreStream;
-use super::member_stream::{MemberStream, Seating};
+use super::member_stream::{MemberStream, PlaceInStore};
 use crate::context::Context;
 use crate::log::shared::layout::{self, LISTED_IN_HEAD};
 use crate::types::disk::{StoreId, Tenure};
@@ -35,7 +35,7 @@ impl Fanout {
             self.stores.push(StoreStream::new(id));
             self.stores.len() - 1
         });
-        self.streams[member].share = Some((store, Seating::Waiting));
+        self.streams[member].share = Some((store, PlaceInStore::Waiting));
         self.appoint_keepers(cx, view);
         self.send_batches(cx, view, member);
     }
@@ -88,19 +88,19 @@ impl Fanout {
         let (stream, first) = (&mut self.streams[member], self.first.unwrap_or_default());
         let Some((store, share)) = &mut stream.share else { return };
         let Some(keeping) = self.stores[*store].keeping.as_mut().filter(|it| it.is_ready) else { return };
-        if let Seating::Waiting = share
+        if let PlaceInStore::Waiting = share
             && let Some(seat) = keeping.seat_of(member)
         {
-            *share = Seating::Seated { seat, from: keeping.next.max(first) };
+            *share = PlaceInStore::Seated { seat, from: keeping.next.max(first) };
         }
-        if let Seating::Seated { seat, from } = *share
+        if let PlaceInStore::Seated { seat, from } = *share
             && stream.next.max(first) >= from
         {
             cx.send(stream.member, ToLogServer::Offer { tenure: keeping.tenure, seat, from });
             *share = if cx.planted(Bug::CountWithoutBookmark) {
-                Seating::Joined(from)
+                PlaceInStore::Joined(from)
             } else {
-                Seating::Offered(from)
+                PlaceInStore::Offered(from)
             };
         }
     }
@@ -110,9 +110,9 @@ impl Fanout {
         let roster = self.stores[store].keeping.iter_mut().flat_map(|keeping| &mut keeping.roster);
         roster.filter(|(seated, _)| *seated == member).for_each(|(_, known)| *known = epoch.max(*known));
         if let Some((_, share)) = &mut self.streams[member].share
-            && let Seating::Offered(from) = *share
+            && let PlaceInStore::Offered(from) = *share
         {
-            *share = Seating::Joined(from);
+            *share = PlaceInStore::Joined(from);
             self.review_cell(cx);
         }
     }
@@ -256,7 +256,7 @@ impl MemberStream {
     }
 
     fn tell_to_follow(&mut self, cx: &mut Context, marked: Epoch, took: Duration) {
-        let has_offer = matches!(self.share, Some((_, Seating::Offered(_) | Seating::Joined(_))));
+        let has_offer = matches!(self.share, Some((_, PlaceInStore::Offered(_) | PlaceInStore::Joined(_))));
         if has_offer && std::mem::replace(&mut self.followed, marked) < marked {
             cx.send(
                 self.member,
