@@ -121,6 +121,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 |---|---|
 | [The path through a hub](hub-path.md) | One slot for each object, looked up once |
 | [The member's path](member-path.md) | Slots, a shelf for finished runs, and polls that leave idle parts out |
+| [The short path](short-path.md) | Rare state behind one pointer, and busy code on few pages |
 | [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
 | [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |

@@ -1,4 +1,4 @@
-//! Sets `HARBOR_BUILD` to the version and the commit, such as `0.1.0+1a2b3c4d`.
+//! Sets `HARBOR_BUILD` to the version and the commit, such as `0.1.0+1a2b3c4d`, and orders the program's code.
 //!
 //! Where the source has no git history, the builder may name the commit in `HARBOR_COMMIT`.
 
@@ -10,6 +10,19 @@ fn main() {
     let commit = env::var("HARBOR_COMMIT").ok().filter(|commit| !commit.is_empty()).or_else(ask_git);
     let suffix = commit.map(|commit| format!("+{commit}")).unwrap_or_default();
     println!("cargo::rustc-env=HARBOR_BUILD={}{suffix}", env!("CARGO_PKG_VERSION"));
+    order_code();
+}
+
+/// A node that has slept pays for each page of code that it touches, so `hot.ld` puts the busy functions side by side.
+/// `journal/short-path.md` has the measurements. Rust's default linkers read such a script, but gold and mold do not.
+fn order_code() {
+    println!("cargo::rerun-if-changed=hot.ld");
+    let variable = |name| env::var(name).unwrap_or_default();
+    let flags = variable("CARGO_ENCODED_RUSTFLAGS") + &variable("RUSTC_LINKER") + &variable("MOLD_PATH");
+    let has_other_linker = ["gold", "mold", "wild", "ld-path"].iter().any(|name| flags.contains(name));
+    if variable("PROFILE") == "release" && !has_other_linker {
+        println!("cargo::rustc-link-arg-bins=-T{}/hot.ld", variable("CARGO_MANIFEST_DIR"));
+    }
 }
 
 fn ask_git() -> Option<String> {
