@@ -53,7 +53,7 @@ impl Meter {
         }
         self.measured = Some((cx.now, size));
         let free = store.room_left(cx);
-        self.is_short = free / 2 < store.log_bytes() + 8 * cx.settings.limits.segment_bytes;
+        self.is_short = is_short(cx, free, store.log_bytes());
         // Otherwise up to half of each segment may go unused, and the hub would reckon with room that no record can have.
         store.set_packing(self.is_short);
         self.told.is_none_or(|told| told.abs_diff(free) > told / 16).then(|| {
@@ -166,6 +166,11 @@ impl CellState {
     pub(super) fn least_room(self) -> u64 {
         self.shortage.map_or(u64::MAX, |it| bytes_in(it.least_free))
     }
+}
+
+/// Whether a member with so much room, beside a `log` of so many bytes, cannot afford files that lie unused.
+pub(super) fn is_short(cx: &Context, free: u64, log: u64) -> bool {
+    free / 2 < log + 8 * cx.settings.limits.segment_bytes
 }
 
 /// Whether a disk with so much room calls for a [`DiskRation`].

@@ -11,6 +11,7 @@ use super::keeping::StoreStream;
 use super::member_stream::{MemberStream, PlaceInStore};
 use crate::context::Context;
 use crate::log::shared::layout::{self, LISTED_IN_HEAD};
+use crate::log::space;
 use crate::types::disk::{StoreId, Tenure};
 use crate::types::messages::{Pack, ToLogServer};
 use crate::types::planted::Bug;
@@ -147,7 +148,8 @@ impl Fanout {
                 (self.streams[member].member, bookmarked)
             });
             let (roster, slices) = (roster.collect(), Arc::new(ByteBuf::from(slices)));
-            let is_short_of_room = self.quorum.cluster.shortage.is_some();
+            let is_short_of_room =
+                space::is_short(cx, self.quorum.cluster.least_room(), self.ledger.log_bytes());
             keeping.send(cx, Pack { epoch, progress, roster, slices, are_same, is_short_of_room });
         }
     }
