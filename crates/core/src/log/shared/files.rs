@@ -5,7 +5,7 @@
 
 use super::layout::{HEAD_BYTES, PackHead};
 use crate::context::Context;
-use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, StoreReaders, Tenure};
+use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, StoreFile, StoreReaders, Tenure};
 use crate::types::recovery_point::History;
 use crate::types::{Epoch, Rare};
 use std::collections::{BTreeMap, VecDeque};
@@ -107,7 +107,10 @@ impl OwnSegments {
     }
 
     fn allocate(&mut self, cx: &mut Context, members: usize) -> KeptSegment {
-        let len = cx.settings.limits.segment_bytes * (members as u64 / 4).clamp(1, LONGEST_IN_MEMBERS);
+        let least = cx.settings.limits.segment_bytes;
+        let most = least * (members as u64 / 4).clamp(1, LONGEST_IN_MEMBERS);
+        // All stores fill at one rate. With segments of one length, those of one disk would all write their zeros at once.
+        let len = most - cx.rng.u64(..=(most - least) / 2 / ALIGN as u64) * ALIGN as u64;
         let segment = self.count;
         self.count += 1;
         cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Allocate { len });
