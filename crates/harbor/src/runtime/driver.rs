@@ -365,11 +365,17 @@ impl Driver {
 
     /// Hands what is queued to the kernel.
     pub(super) fn flush(&mut self) {
-        let Ok(Resources { net, disk, lines, .. }) = &mut self.resources else { return };
         let now = self.clock.now();
-        net.flush(now);
-        lines.flush();
-        let Some(disk) = disk else { return };
+        // A hub's packets take a millisecond to send, and its pack need not wait for that.
+        self.start_disk_work(now);
+        if let Ok(Resources { net, lines, .. }) = &mut self.resources {
+            net.flush(now);
+            lines.flush();
+        }
+    }
+
+    fn start_disk_work(&mut self, now: Time) {
+        let Ok(Resources { disk: Some(disk), .. }) = &mut self.resources else { return };
         if let Err(error) = disk.directory.must_be_in_place() {
             return self.stop(Err(error.to_string()));
         }

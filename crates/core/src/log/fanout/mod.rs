@@ -370,6 +370,8 @@ impl Fanout {
                 // once.
                 let wait = match slot.count {
                     count if count >= everyone => Duration::ZERO,
+                    // A busy hub hears them in a few looks anyway, and the next may be too late for a step.
+                    count if count == quota && cx.outbox.pace.is_in_step() => Duration::ZERO,
                     count if count >= quota && slot.told < quota => linger(cx) / 4,
                     _ => linger(cx),
                 };
