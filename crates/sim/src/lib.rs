@@ -16,8 +16,8 @@ mod world;
 
 pub use story::{Story, Txn, named, reader, txn};
 pub use world::{
-    Body, CutId, DiskModel, DiskTrouble, Ended, Files, MachineModel, MachineUsage, Missing, NetworkModel,
-    Outcome, Setup, Ticket, Tx, World,
+    Body, CutId, DiskModel, DiskTrouble, Ended, Files, MachineCounts, MachineModel, MachineUsage, Missing,
+    NetworkModel, Outcome, Setup, Ticket, Tx, World,
 };
 
 use harbor_core::ObjectId;

@@ -4,6 +4,7 @@ mod black_holes;
 mod cancelled_handoffs;
 mod cast;
 mod catching_up;
+mod costs;
 mod crowds;
 mod extensions;
 mod failing_changes;

@@ -114,6 +114,20 @@ pub struct StoreContents {
     pub segments: Vec<(Tenure, u32)>,
 }
 
+impl Op {
+    /// How many syncs it takes, and how many bytes it writes at most.
+    pub fn cost(&self) -> (u64, u64) {
+        match self {
+            Op::Write { data, sync, .. } => ((*sync).into(), data.len() as u64),
+            Op::Keep { parts, mark, .. } => {
+                (2, (parts.iter().map(|part| part.len()).sum::<usize>() + mark.len()) as u64)
+            }
+            Op::Allocate { len } => (1, *len),
+            Op::Read { .. } | Op::Remove | Op::Survey { .. } | Op::ReadStore { .. } => (0, 0),
+        }
+    }
+}
+
 impl StoreContents {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("it is plain data")

@@ -158,17 +158,9 @@ impl Disk {
             let is_overwrite = queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op));
             let aio = self.aio.clone().filter(|_| self.wants_aio && is_overwrite);
             let batch = Batch { file, ids, handle: queue.handle.take() };
-            match &op {
-                Op::Write { data, sync, .. } => {
-                    self.bytes_written += data.len() as u64;
-                    self.syncs += u64::from(*sync);
-                }
-                Op::Keep { parts, mark, .. } => {
-                    self.bytes_written +=
-                        (parts.iter().map(|part| part.len()).sum::<usize>() + mark.len()) as u64;
-                    self.syncs += 2;
-                }
-                _ => {}
+            if !matches!(op, Op::Allocate { .. }) {
+                let (syncs, bytes) = op.cost();
+                (self.syncs, self.bytes_written) = (self.syncs + syncs, self.bytes_written + bytes);
             }
             if matches!(file, File::Kept(_) | File::Store | File::StoreReads) {
                 self.start_in_store(batch, op);

@@ -27,7 +27,7 @@ mod writable;
 
 pub use bodies::{Body, Ended, Missing, Ticket, Tx};
 pub use disk::{DiskModel, DiskTrouble, Files};
-pub use machines::{MachineModel, MachineUsage};
+pub use machines::{MachineCounts, MachineModel, MachineUsage};
 pub use network::{CutId, NetworkModel};
 pub use setup::Setup;
 

@@ -98,6 +98,7 @@ impl<B: Body> World<B> {
         if !std::mem::replace(&mut event_loop.is_awake, true) {
             event_loop.wakeups += 1;
             let at = now.max(event_loop.next_poll);
+            self.hosts.counts.wakeups += 1;
             self.hosts.wake(host, Runnable::Loop(id, life), at);
         }
     }
@@ -122,6 +123,11 @@ impl<B: Body> World<B> {
     }
 
     pub(in crate::world) fn charge_for(&mut self, effect: &Effect) {
+        if let Effect::Disk(.., op) = effect {
+            let (syncs, bytes) = op.cost();
+            self.hosts.counts.syncs += syncs;
+            self.hosts.counts.bytes_written += bytes;
+        }
         self.hosts.pass.price += match effect {
             Effect::Client(
                 Call::Run(_, objects, ..) | Call::Resume(_, objects, _) | Call::Host(_, _, objects),
@@ -221,7 +227,7 @@ impl<B: Body> World<B> {
             (total, elapsed) = (total + price, elapsed + self.hosts.all[host].cores.work(price));
             let at = after(self.now, elapsed);
             if is_remote {
-                self.hosts.remote_packets += 1;
+                self.hosts.counts.remote_packets += 1;
                 let frame = Box::new(Frame { ends, life, packet: Some(packet), bytes });
                 self.hosts.agenda.add(at, (host, HostEvent::Send(frame)));
             } else {

@@ -1,0 +1,81 @@
+//! What a commit of the main job costs, in counts. Timings are too noisy for CI, but these repeat exactly, and each of them
+//! has made the job miss its target before. `journal/log-path.md` says what they come to on real processes.
+
+use harbor_core::Settings;
+use harbor_core::settings::Timing;
+use harbor_sim::experiment::{setup_for, simulate};
+use harbor_sim::{MachineModel, Setup, Story, txn};
+use harbor_workload::{Report, Workload};
+
+/// Of the real job. A quarter of its racks, with their share of the traffic and its intervals, cost much the same for a commit.
+const NODES: usize = 600;
+const CORES: usize = 32;
+
+/// The tables are so small that the logs have been trimmed by the end of the warm-up.
+fn main_job(change: impl FnOnce(&mut Setup)) -> Report {
+    let file = r#"
+        name = "costs"
+        nodes = 150
+        objects = 100_000
+        value_bytes = [64, 192]
+        warmup_s = 2
+        duration_s = 1
+        network = { sites = 3, racks_per_site = 2, rtt_ms = { rack = 0.2, site = 0.5, wide = 4 }, jitter = 0.1 }
+        stream = [{ name = "plan", rate = 37_500, writes = [2, 8], pick = [
+            { share = 0.4, range = [0, 12_500] }, { share = 0.6, range = [12_500, 100_000] }] }]
+        "#;
+    let workload = Workload::parse(file).unwrap();
+    let mut setup = setup_for(&workload, 1).on(MachineModel { cores: 8, ..MachineModel::QUIET });
+    (setup.stores, setup.fixed_intervals) = (true, true);
+    let settings = &mut setup.settings;
+    settings.timing = Timing::for_cluster(NODES, NODES, CORES);
+    settings.cell_size = Settings::crowded_cell_size(NODES, NODES, CORES);
+    settings.limits.segment_bytes /= 16;
+    change(&mut setup);
+    let report = simulate(&workload, setup, &mut |_| {});
+    assert!(report.verified && report.problems.is_empty(), "{report}");
+    report
+}
+
+/// The names of the counts that exceed their bounds. Each bound is a tenth above what was counted, so lower it after a gain.
+fn excesses(report: &Report) -> Vec<&'static str> {
+    let bounds = [("syncs", 0.03), ("bytes_written", 3700.0), ("packets_sent", 1.46), ("wakeups", 0.82)];
+    let exceeds = |&(name, bound): &(&str, f64)| {
+        let each = report.counters[name] as f64 / report.streams["plan"].committed as f64;
+        println!("{name}: {each:.3} for a commit, and {bound} at most");
+        each > bound
+    };
+    bounds.into_iter().filter(exceeds).map(|(name, _)| name).collect()
+}
+
+#[test]
+fn a_commit_of_the_main_job_stays_within_its_counts() {
+    let report = main_job(|_| {});
+    assert_eq!(excesses(&report), [""; 0], "{report}");
+}
+
+#[test]
+fn a_file_for_each_member_exceeds_them() {
+    assert!(excesses(&main_job(|setup| setup.stores = false)).contains(&"syncs"));
+}
+
+/// Once the log has its full length, if each disk holds so much.
+fn bytes_written_to_a_store(capacity: Option<u64>) -> u64 {
+    let setup = Setup::new(5).with(|settings| settings.limits.segment_bytes = 128 << 10);
+    let mut story = Story::with(Setup { stores: true, ..setup.on(MachineModel::QUIET) });
+    story.nodes().into_iter().for_each(|node| story.set_disk_capacity(node, capacity));
+    let (hub, _) = story.hub_and_member();
+    let [grown, later] = [(); 2].map(|()| {
+        for number in 0..1000 {
+            story.commit(hub, txn().add(&format!("stack {}", number % 200), 1).padded_to(8000));
+        }
+        story.machine_usage().counts.bytes_written
+    });
+    later - grown
+}
+
+#[test]
+fn a_store_uses_its_segments_again_on_a_disk_that_has_a_ration() {
+    let [endless, rationed] = [None, Some(100 << 20)].map(bytes_written_to_a_store);
+    assert!(rationed < endless * 11 / 10, "{rationed} bytes against {endless}");
+}
