@@ -69,18 +69,27 @@ pub(super) struct Needs {
     /// Of all the tables.
     share: f64,
     segment: f64,
+    is_in_store: bool,
 }
 
 impl Needs {
     pub fn new(cx: &Context, table_bytes: u64, k: usize) -> Needs {
-        Needs { share: table_bytes as f64 / k as f64, segment: cx.settings.limits.segment_bytes as f64 }
+        Needs {
+            share: table_bytes as f64 / k as f64,
+            segment: cx.settings.limits.segment_bytes as f64,
+            is_in_store: cx.quorum_is_in_stores,
+        }
     }
 
     /// How large its log may grow.
     pub fn budget(self, shortage: Option<Shortage>) -> f64 {
         let fitting =
             shortage.map_or(f64::MAX, |it| bytes_in(it.least_capacity) as f64 - 4.0 * self.reserve());
-        fitting.clamp(self.log_of(LEAST_LOG_GROWTH), self.log_of(LOG_GROWTH))
+        let least = self.log_of(LEAST_LOG_GROWTH);
+        // Members share a store's segments, so each needs no spare ones. Whatever the log grows by is written as zeros first.
+        let most =
+            if self.is_in_store { least.max(LOG_GROWTH * self.share) } else { self.log_of(LOG_GROWTH) };
+        fitting.clamp(least, most)
     }
 
     /// For a member that can store `free` bytes more, beside a `log` of so many.
