@@ -126,7 +126,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
 | [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
-| [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md), [stores](stores.md) | What a sync costs, and how we know that it happened |
+| [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md), [stores](stores.md), [their speed](log-path.md) | What a sync costs, and how we know that it happened |
 | [Durable writes](durable-writes.md), [marks](marks.md), [branches](branches.md) | Which syncs are trusted, telling damage from a torn write, and a copy from its original |
 | [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
 | [Addresses and seals](record-addresses.md) | Telling a misplaced record or a wrong fragment from a right one |

@@ -110,3 +110,19 @@ They came at a bad time, and stood in a backlog. This is the flat job's third ru
 - One record and one mark for a cell take a quarter of the writes. The bytes matter too: the floor leaves only 30% of the host's limit for zeros, checkpoints and padding.
 - After that comes processor time. A member computes for 51 to 70 µs a flat commit, where the floor's takes 7. A hub computes for 30 to 39, where the floor's takes 8 to 10.
 - The floor is not the least that sending can cost. Its hubs spend 24 to 26 µs a flat commit in TCP, and Harbor's 13 to 14 in their sockets, with far longer epochs.
+
+## With stores
+One flat run of 36 s after 10, with the thin link, on another such machine. [The log's path](log-path.md) has its settings, and follows an epoch from hop to hop.
+
+| | b3ee2c13's best | With stores | The floor |
+|---|--:|--:|--:|
+| p50 / p99, ms | 566 / 4,878 | 57 / 83 | 28 / 40 to 43 |
+| Until it has run, mean ms | Over 900 | 23 | 16 to 17 |
+| The log, mean / p99 | Over 184 / 471 | 34 / 51 | 12 to 13 / 18 to 20 |
+| µs a commit: in all; at hubs; at members | 132; 50; 73 | 136; 50; 77 | 68 to 75; 38 to 42; 29 to 32 |
+| The disk is busy, % | 94 to 98 | 52 | 36 to 43 |
+| Writes a second | 42,000 | 10,000 | 9,000 to 11,000 |
+| MB a second | 564 | 685 while the logs grow, and then 385 | 368 to 378 |
+| Idle cores, % | 37 | 35 | 65 to 68 |
+
+The bottleneck has moved to the hubs' processor time.
