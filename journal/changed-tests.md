@@ -679,3 +679,16 @@ That reader made two changes that nobody else has read. The salvage's random tes
 | `damage.rs`, where a hub wrote the last record | It damages the store's copy, where it damaged each member's | As strict: the cluster must refuse with a gap |
 | `health.rs`, `slow_holders.rs`, `branches.rs`, `log.rs` | They name stores, and slow down packs where they slowed flushes | As strict |
 | The count of copies, after each random run | It notes what is durable, has each member follow its store, and then counts | As strict. It demands as many members for those epochs |
+
+## A third reader on the salvage's tests, the role of a flush, and stores
+| Test | Verdict |
+|---|---|
+| `a_queue_loses_no_item_with_an_inner_part`, `older_parts_cost_no_entry_and_no_newer_value` | Stricter: each keeps its old checks, and gains one |
+| The salvage's fourth setting | Stricter. The other three draw the same histories, and date their parts as before |
+| The check of an old root in the older format | Stricter than skipping it, but it excused named keys. That excuse is gone, with [2182](bugs/2182-salvage-cannot-tell-an-old-collections-key.md) |
+| `a_role_is_the_same_in_every_database_but_that_a_writer_may_clear_a_cache` | As strict, for the new rule: one refusal became three, and the flush must take effect |
+| Stores among real processes | As strict. The test of defragmenting erases only the hub's directory, but the write has no other copy than the store's |
+| Stores in the simulator, but for the next row | As strict. Each deleted story of loans has one of stores, or needed a hub to write in a member's file. The count of copies no longer shows that members follow their store unasked |
+| `a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks`, and `..._its_disk` | Weaker. They took the writer's record of the last write. That is now the store's marks, which they leave. A test loses whole stores, but none loses their marks alone, beside a damaged last pack |
+
+That reader changed `the_keys_that_nameless_parts_may_have_outlived_are_named`, now `..._are_set_aside`: it demands the same names, and that the values have moved. Nobody else has read that change.

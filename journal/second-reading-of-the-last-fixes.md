@@ -10,8 +10,8 @@ These used the random tests of `crates/harbor/src/tree/mending/tests`, which los
 |---|---|
 | Keys that share 62 bytes or more | [A panic](bugs/2180-salvage-panics-on-a-key-in-two-leaves.md), and behind it [members that are back](bugs/2181-salvage-brings-back-long-keys.md). Both fixed |
 | Lost records with no gap to show it, as after a forced start | A map kept what its cluster could not find. [Fixed](bugs/2181-salvage-brings-back-long-keys.md) |
-| An older format's collection whose key is lost | Items are back, in all three shapes. The key is [now named](bugs/2182-salvage-cannot-tell-an-old-collections-key.md), among others |
-| The collector has freed a collection whose growth and deletion are lost | Items are back, and nothing is named. [Open](bugs/2183-salvage-misses-a-collection-that-came-and-went.md) |
+| An older format's collection whose key is lost | Items are back, in all three shapes. The key was [then named, and is now set aside](bugs/2182-salvage-cannot-tell-an-old-collections-key.md), among others |
+| The collector has freed a collection whose growth and deletion are lost | Items are back, and nothing is named. [Fixed later](bugs/2183-salvage-misses-a-collection-that-came-and-went.md) |
 | A gap in one shard of two, so that half of a record is left | Right. It is now a fourth setting of those tests |
 
 After the fixes, seeds 400,000 to 401,999 gave 636,032 salvages, and none was wrong but for named keys of the third row. With long keys, 70% of the live members stay in place, and with short ones 84%.

@@ -12,4 +12,4 @@
 
 **Test.** `a_small_list_is_set_aside_if_its_key_has_since_held_a_large_one` in `crates/harbor/src/backup/salvage.rs`, and the three random tests in `crates/harbor/src/tree/mending/tests`. All four fail without it.
 
-**What it cannot tell.** Parts of formats before 31 [do not name their key](2182-salvage-cannot-tell-an-old-collections-key.md), and the collector [deletes those of a collection whose deletion was lost](2183-salvage-misses-a-collection-that-came-and-went.md) as well.
+**What it could not tell,** until [a later rule](../salvage-of-rootless-collections.md) took its place. Parts of formats before 31 [do not name their key](2182-salvage-cannot-tell-an-old-collections-key.md), and the collector [deletes those of a collection whose deletion was lost](2183-salvage-misses-a-collection-that-came-and-went.md) as well.

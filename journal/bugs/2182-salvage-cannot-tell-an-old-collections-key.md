@@ -1,6 +1,6 @@
 # 2182. A salvage cannot tell whose an earlier release's parts are, and leaves that key an older value
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The developer of the fix of [2101](2101-old-root-outlives-its-items.md), by reading. A second reader reproduced it for lists, maps and sorted sets.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Parts of formats before 31 do not name their key, and a collection's id is random. Nor do those that a full cluster writes, or those of the empty key.
 
-**What was done.** The salvage names every key that such parts may be of: each collection of that shape that is older than they are (`Salvage::doubtful_collections`). It leaves their values, since all but one are innocent, and they may be millions.
+**Fix.** Every value that may have become that collection is saved as `lost+found/doubtful/KEY`, and the salvage names it (`Salvage::doubtful_collections`). At first it only named them.
 
-**Test.** The random tests in `crates/harbor/src/tree/mending/tests` excuse such a key only if it is named. All three fail without that. So does `the_keys_that_nameless_parts_may_have_outlived_are_named`.
+**Test.** `a_popped_item_is_set_aside_though_its_queue_does_not_name_its_key` in `crates/harbor/tests/library/salvage.rs`, and the random test in `crates/harbor/src/tree/mending/tests/keys.rs`. Both fail without it. No random test excuses a named key any more.
+
+**Cost.** All but one of those values are innocent, and the operator must rename them. They are the collections of that shape which nothing has written, not even a checkpoint, since before a gap. The shares are in [the journal](../salvage-of-rootless-collections.md).

@@ -756,7 +756,7 @@ At e4d223f it was busy during the first two.
 | [2130](2130-clearing-a-cache-deletes-the-objects.md) | Clearing a cache deletes the application's objects | fixed |
 | [2180](2180-salvage-panics-on-a-key-in-two-leaves.md) | A salvage panics if two leaves of a map have the same key | fixed |
 | [2181](2181-salvage-brings-back-long-keys.md) | A salvage brings back removed members of a map whose keys share 64 bytes, or after a forced start | fixed |
-| [2182](2182-salvage-cannot-tell-an-old-collections-key.md) | A salvage cannot tell whose an earlier release's parts are, and leaves that key an older value | open |
-| [2183](2183-salvage-misses-a-collection-that-came-and-went.md) | A salvage leaves a key an older value, unnamed, if both its growth and its deletion are lost | open |
+| [2182](2182-salvage-cannot-tell-an-old-collections-key.md) | A salvage cannot tell whose an earlier release's parts are, and leaves that key an older value | fixed |
+| [2183](2183-salvage-misses-a-collection-that-came-and-went.md) | A salvage leaves a key an older value, unnamed, if both its growth and its deletion are lost | fixed |
 | [2184](2184-close-behind-undecrypted-input.md) | Under TLS, a write counts twice if its client's close lies behind input that has no room | fixed |
 | [2185](2185-application-may-not-clear-its-cache.md) | The user that `harbor init` makes for applications may not clear a cache | fixed |

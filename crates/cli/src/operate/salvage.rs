@@ -173,8 +173,8 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
     lines.extend(listed(salvage.keyless_collections.iter().map(keyless)));
     let doubtful = |key: &Vec<u8>| {
         format!(
-            "The collection {} may be damaged: such a lost collection may have been its later state, so it may have \
-             items that were removed since.",
+            "The collection {} may have grown in a gap, and lost items since, so it is set aside. To put it back, \
+             take lost+found/doubtful/ off the front of its new key, with RENAMENX.",
             words::key(key)
         )
     };

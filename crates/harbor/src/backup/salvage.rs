@@ -9,20 +9,23 @@ use crate::api::restore_check::MARKER;
 use crate::api::scan::Listing;
 use crate::config::Config;
 use crate::disk::{Remnant, Store};
+use crate::encoding::database::Database;
 use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Hasher};
 use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
-use crate::tree::{OldParts, PartId, Remains, id_of};
+use crate::tree::{LoggedLives, OldParts, Outlived, PartId, Remains, Rootless, id_of};
 use harbor_core::disk::File;
-use harbor_core::salvage::{Doubt, Findings, Moment, SalvageError, Salvaged, Wreck};
+use harbor_core::salvage::{Doubt, Findings, LoggedValue, Moment, SalvageError, Salvaged, Wreck};
 use harbor_core::{NodeId, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// How the keys of [`Unplaced`] items begin.
 const LOST_AND_FOUND: &str = "lost+found/";
+/// How those of [doubtful collections](Salvage::doubtful_collections) do.
+const DOUBTFUL: &[u8] = b"lost+found/doubtful/";
 
 /// What [`salvage`] has found. Nothing is written until it is [saved](Salvage::save).
 #[non_exhaustive]
@@ -43,8 +46,9 @@ pub struct Salvage {
     /// For each large collection of which parts are left, but not the key: how many entries those hold. It is left out.
     /// It may have been deleted, by a write that is lost.
     pub keyless_collections: Vec<usize>,
-    /// The keys that may have been those, if their parts do not tell, as an earlier release's do not. Each is saved with
-    /// its older value, which may have items that were removed after the gap.
+    /// The keys of which any may have grown into a large collection in a gap, and lost items since. That collection's
+    /// parts do not tell which, if an earlier release or a full cluster wrote them. Each value is saved in its own
+    /// database, under `lost+found/doubtful/` and its key. To put one back, rename it.
     pub doubtful_collections: Vec<Vec<u8>>,
     /// The cluster was in the middle of a restore, so this has only part of that backup.
     pub was_restoring: bool,
@@ -62,7 +66,7 @@ pub struct Salvage {
 pub struct Unplaced {
     /// The key of the damaged collection, of whichever kind.
     pub list: Vec<u8>,
-    /// Where they are: `lost+found/` and a number.
+    /// Where they are: `lost+found/` and a number, or as [`Salvage::doubtful_collections`] says.
     pub key: Vec<u8>,
     /// How many they are.
     pub items: usize,
@@ -121,7 +125,13 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
             empty.push(path);
         }
     }
-    let salvaged = wreck.salvage(|source, file| match file {
+    let mut lives = LoggedLives::default();
+    let mut watch = |LoggedValue { value, since }: LoggedValue| {
+        for (key, envelope, place) in keys::entries(value).flatten() {
+            lives.note(key, envelope.kind, &value[place], since);
+        }
+    };
+    let salvaged = wreck.salvage_and_watch(&mut watch, |source, file| match file {
         File::Kept(file) => {
             let path = &stores[source][&file];
             let advice = "copy what can be read, or leave it out";
@@ -129,7 +139,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         }
         _ => remnants[source].read(file),
     });
-    let Salvaged { findings, objects, moments } = salvaged.map_err(|error| match error {
+    let Salvaged { findings, objects, moments, whole_shards } = salvaged.map_err(|error| match error {
         SalvageError::Unreadable(disk, why) => remnants[disk].problem(why),
         SalvageError::UnreadableStore(why) => Error::DataDir(why),
         SalvageError::NoHistory => Error::DataDir(
@@ -151,7 +161,9 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     let Mended { damaged, keyless, doubtful, unplaced } = if parts_fit {
         Mended::default()
     } else {
-        mend_collections(&mut entries, findings.gaps.last().map(|gap| gap.first))
+        let is_current = |entry: &Entry| whole_shards[hasher.id(entry.as_key()).shard(whole_shards.len())];
+        let rootless = if findings.gaps.is_empty() { Rootless::default() } else { lives.rootless() };
+        mend_collections(&mut entries, findings.gaps.last().map(|gap| gap.first), &rootless, is_current)
     };
     Ok(Salvage {
         findings,
@@ -287,32 +299,43 @@ struct Mended {
 }
 
 /// Builds every large collection anew, and drops all other parts.
-fn mend_collections(entries: &mut Vec<(Entry, Moment)>, last_gap: Option<u64>) -> Mended {
-    let mut old = parts_of(entries, last_gap);
+fn mend_collections(
+    entries: &mut Vec<(Entry, Moment)>,
+    last_gap: Option<u64>,
+    rootless: &Rootless,
+    is_current: impl Fn(&Entry) -> bool,
+) -> Mended {
+    let mut old = parts_of(entries, last_gap).knowing(rootless);
     entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
     drop_moved_roots(entries);
-    old.note_roots(
-        &entries.iter().filter_map(|(entry, _)| id_of(entry.envelope.kind, &entry.value)).collect(),
-    );
-    let doubtful = entries.iter().filter(|(it, moment)| old.may_have_outlived(it.envelope.kind, *moment));
-    let doubtful = BTreeSet::from_iter(doubtful.map(|(entry, _)| entry.key.clone()));
     let keys = entries.iter().map(|(entry, _)| &entry.key);
-    let taken = BTreeSet::from_iter(keys.filter(|key| key.starts_with(LOST_AND_FOUND.as_bytes())).cloned());
+    let is_found = |key: &&Vec<u8>| located(key).1.starts_with(LOST_AND_FOUND.as_bytes());
+    let taken = BTreeSet::from_iter(keys.filter(is_found).cloned());
     let mut free =
         (1..).map(|n| format!("{LOST_AND_FOUND}{n}").into_bytes()).filter(|it| !taken.contains(it));
-    let (mut new, mut damaged, mut unplaced) = (MemoryParts::default(), Vec::new(), Vec::new());
+    let (mut new, mut mended) = (MemoryParts::default(), Mended::default());
     for (mut entry, moment) in std::mem::take(entries) {
-        if let Some(remains) = old.take_key(&entry.key, entry.envelope.kind, &entry.value, moment) {
+        let kind = entry.envelope.kind;
+        let verdict =
+            rootless.verdict(&entry.key, kind, &entry.value, moment).filter(|_| !is_current(&entry));
+        let remains = match verdict {
+            Some(_) => old.take_outlived(kind, &entry.value),
+            None => old.take_by_root(kind, &entry.value),
+        };
+        if let Some(remains) = remains {
+            let (is_doubtful, (database, name)) = (verdict == Some(Outlived::Perhaps), located(&entry.key));
+            let own = is_doubtful.then(|| database.stored_name([DOUBTFUL, name].concat()));
             if let Some((aside, items)) = remains.unplaced()
-                && let Some(key) = free.next()
+                && let Some(key) = own.filter(|it| !taken.contains(it)).or_else(|| free.next())
                 && let Ok(Some(value)) = rebuild(&aside, &mut new, &key)
             {
-                unplaced.push(Unplaced { list: entry.key.clone(), key: key.clone(), items });
+                mended.unplaced.push(Unplaced { list: entry.key.clone(), key: key.clone(), items });
                 let envelope = Envelope { mark: None, ..entry.envelope };
                 entries.push((Entry { key, value, envelope, hidden: false }, moment));
             }
             let rebuilt = rebuild(&remains, &mut new, &entry.key);
-            damaged.extend((remains.is_damaged || rebuilt.is_err()).then(|| entry.key.clone()));
+            let named = if is_doubtful { &mut mended.doubtful } else { &mut mended.damaged };
+            named.extend((remains.is_damaged || rebuilt.is_err()).then(|| entry.key.clone()));
             let Ok(Some(root)) = rebuilt else { continue };
             entry.value = root;
         }
@@ -327,144 +350,14 @@ fn mend_collections(entries: &mut Vec<(Entry, Moment)>, last_gap: Option<u64>) -
         hidden: true,
     });
     entries.extend(parts.map(|part| (part, Moment::default())));
-    damaged.sort();
-    Mended { damaged, keyless: old.untaken(), doubtful: doubtful.into_iter().collect(), unplaced }
+    mended.damaged.sort();
+    mended.doubtful.sort();
+    Mended { keyless: old.untaken(), ..mended }
+}
+
+fn located(key: &[u8]) -> (Database, &[u8]) {
+    Database::locate(key).unwrap_or((Database::SHARED, key))
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Kind;
-    use crate::encoding::keys::Key;
-    use crate::tree::{End, RawMap, RawQueue, Root};
-    use harbor_core::client::MAX_OBJECT_BYTES;
-
-    #[test]
-    fn a_collection_that_cannot_be_rebuilt_is_named_and_costs_no_other_key() {
-        let entry = |key: &[u8], kind, value: &[u8], hidden| Entry {
-            key: key.into(),
-            value: value.into(),
-            envelope: Envelope::of(kind),
-            hidden,
-        };
-        let (mut parts, long_key, lawful) =
-            (MemoryParts::default(), [7; 5000], vec![1; MAX_OBJECT_BYTES - 400]);
-        let mut entries = vec![
-            entry(b"forged", Kind::Map, &parts.forge_map(&vec![1; MAX_OBJECT_BYTES - 100]), false),
-            entry(&long_key, Kind::Map, &parts.forge_map(&lawful), false),
-        ];
-        entries.extend(parts.parts.iter().map(|(id, part)| entry(id.as_ref(), Kind::String, part, true)));
-        let mut entries = Vec::from_iter(entries.into_iter().map(|entry| (entry, Moment::default())));
-        assert_eq!(mend_collections(&mut entries, None).damaged, [b"forged"]);
-
-        let ((root, _), rest) = entries.split_first().unwrap();
-        parts.parts =
-            rest.iter().map(|(it, _)| (PartId::of(it.as_key()).unwrap(), it.value[..].into())).collect();
-        let map = RawMap::new(Root::open(&root.key, Kind::Map, Some(root.value[..].into()), None).unwrap());
-        assert!(root.key == long_key && !map.is_small() && map.len(&mut parts).unwrap() == 1);
-        assert!(map.get(&mut parts, b"ship").unwrap().as_deref() == Some(&lawful[..]));
-    }
-
-    #[test]
-    fn a_restore_that_has_only_shut_clients_out_leaves_a_whole_state() {
-        for phase in [Phase::Closing, Phase::Replacing, Phase::Loading, Phase::Aborting] {
-            let dir = tempfile::tempdir().unwrap();
-            let node = crate::Harbor::open(dir.path()).unwrap();
-            node.atomically(move |tx| Marker { backup: 1, salt: 1, phase, time: 0 }.write(tx)).unwrap();
-            let config = node.config().clone();
-            node.shutdown().unwrap();
-            assert_eq!(salvage(&config, [dir.path()]).unwrap().is_complete(), phase == Phase::Closing);
-        }
-    }
-
-    /// The marker of a flush, as of epoch 5, and these entries, each as of its own.
-    fn left_by_a_flush(entries: &[(Key, Kind, &[u8], u64)], has_gaps: bool) -> Vec<Vec<u8>> {
-        let hasher = Hasher::new(&Config::new(Vec::new()).secret);
-        let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0 }.encode();
-        let all = entries.iter().copied().chain([(MARKER, Kind::String, &marker[..], 5)]);
-        let objects = all.map(|(key, kind, value, epoch)| {
-            let bucket = hasher.replace(&[], key, Some((Envelope::of(kind), value))).unwrap();
-            ((hasher.id(key), bucket), Moment { log: 1, epoch })
-        });
-        entries_of(&hasher, objects, has_gaps).unwrap().0.into_iter().map(|(entry, _)| entry.key).collect()
-    }
-
-    #[test]
-    fn a_flush_whose_end_is_lost_costs_no_key_from_beyond_the_gap() {
-        let keys = [
-            (Key::plain(&"before"), Kind::String, &b"1"[..], 5),
-            (Key::plain(&"after"), Kind::String, b"2", 9),
-        ];
-        assert_eq!(left_by_a_flush(&keys, true), [b"after"]);
-        assert!(left_by_a_flush(&keys, false).is_empty());
-    }
-
-    #[test]
-    fn a_flush_takes_the_parts_of_its_collections_too() {
-        let mut parts = MemoryParts::default();
-        let root = parts.forge_map(b"cargo");
-        let parts = parts.parts.iter().map(|(id, part)| (id.key(), Kind::String, &part[..], 5));
-        let entries = Vec::from_iter(parts.chain([(Key::plain(&"ships"), Kind::Map, &root[..], 5)]));
-        assert!(entries.len() > 1 && left_by_a_flush(&entries, false).is_empty());
-    }
-
-    /// The write that made it large is lost, and a later pop is not.
-    #[test]
-    fn a_small_list_is_set_aside_if_its_key_has_since_held_a_large_one() {
-        let (mut parts, envelope) = (MemoryParts::default(), Envelope::of(Kind::List));
-        let mut queue = RawQueue::new(Root::open(b"jobs", Kind::List, None, None).unwrap());
-        queue.push(&mut parts, End::Back, &["first", "second"]).unwrap();
-        let small = queue.root().bytes().unwrap().to_vec();
-        queue.push(&mut parts, End::Back, &[[7; 1000]; 10]).unwrap();
-        parts.begin();
-        queue.pop(&mut parts, End::Front, 1).unwrap();
-
-        let mut entries = Vec::from_iter(["jobs", "others"].map(|key| {
-            (
-                Entry { key: key.into(), value: small.clone(), envelope, hidden: false },
-                Moment { log: 1, epoch: 2 },
-            )
-        }));
-        entries.extend(parts.written.iter().map(|id| {
-            let (key, value) = (id.as_ref().into(), parts.parts[id].to_vec());
-            (Entry { key, value, envelope: Envelope::default(), hidden: true }, Moment { log: 1, epoch: 4 })
-        }));
-        let Mended { damaged, doubtful, unplaced, .. } = mend_collections(&mut entries, Some(2));
-        assert!(doubtful.is_empty(), "its parts name their key");
-        assert_eq!(damaged, [b"jobs"]);
-        assert_eq!(unplaced, [Unplaced { list: "jobs".into(), key: "lost+found/1".into(), items: 2 }]);
-        let left = Vec::from_iter(entries.iter().map(|(entry, _)| (&entry.key[..], &entry.value)));
-        assert_eq!(left, [(&b"lost+found/1"[..], &small), (b"others", &small)]);
-    }
-
-    /// The parts of the empty key do not name it, just as those of an older format do not.
-    #[test]
-    fn the_keys_that_nameless_parts_may_have_outlived_are_named() {
-        let mut parts = MemoryParts::default();
-        let mut queue = RawQueue::new(Root::open(b"", Kind::List, None, None).unwrap());
-        queue.push(&mut parts, End::Back, &[[7; 1000]; 10]).unwrap();
-        let dated = |key: &[u8], kind, value: &[u8], hidden, epoch| {
-            let entry = Entry { key: key.into(), value: value.into(), envelope: Envelope::of(kind), hidden };
-            (entry, Moment { log: 1, epoch })
-        };
-        let keys = [("jobs", Kind::List, 2), ("newer", Kind::List, 4), ("ships", Kind::Map, 2)];
-        let mut entries = Vec::from(keys.map(|(key, kind, at)| dated(key.as_bytes(), kind, b"", false, at)));
-        entries.extend(parts.parts.iter().map(|(id, part)| dated(id.as_ref(), Kind::String, part, true, 4)));
-        assert_eq!(mend_collections(&mut entries, Some(2)).doubtful, [b"jobs"]);
-    }
-
-    #[test]
-    fn a_collection_of_which_only_parts_are_left_is_reported() {
-        let (mut parts, envelope) = (MemoryParts::default(), Envelope::default());
-        parts.forge_map(b"cargo");
-        let entries = parts.parts.iter().map(|(id, part)| Entry {
-            key: id.as_ref().into(),
-            value: part.to_vec(),
-            envelope,
-            hidden: true,
-        });
-        let Mended { damaged, keyless, .. } =
-            mend_collections(&mut entries.map(|part| (part, Moment::default())).collect(), None);
-        assert_eq!((damaged, keyless), (vec![], vec![1]), "it is dropped in silence");
-    }
-}
+mod tests;

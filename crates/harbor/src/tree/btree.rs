@@ -1,6 +1,7 @@
 //! A B+ tree whose nodes are parts: finding a leaf, and changing it.
 
 use super::garbage;
+use super::key_sum::KeySum;
 use super::node::{Child, INNER_BYTES, MAP_LEAF_BYTES, Node, QUEUE_LEAF_BYTES};
 use super::parts::{PartId, Parts, TALLIES, TOP, fresh_number, malformed};
 use super::path::{Path, Shape, Step, Target};
@@ -38,14 +39,16 @@ impl Tree {
     }
 
     pub fn store(&self, parts: &mut dyn Parts, number: u64, mut node: Node) -> Result<()> {
+        // A name is replaced in any case, for the collection may have been moved to another key.
+        let is_named = || KeySum::in_part(number, &node).is_some();
         let names_key = match self.shape {
             // Its tallies do.
             Shape::Plain => false,
-            Shape::Ranked => number == TOP,
-            // A pop may free fewer bytes than that would add, so an end gets it only at a visit.
-            Shape::Sequence => false,
+            Shape::Ranked => number == TOP && (!parts.is_full() || is_named()),
+            // A pop may free fewer bytes than that would add, so an end gets its first only at a visit.
+            Shape::Sequence => number != TOP && is_named(),
         };
-        if names_key && !parts.is_full() {
+        if names_key {
             node = self.root.key_sum.put_in(number, node);
         }
         self.root.hints.iter().for_each(|hints| hints.learn(self.part(number), &node));

@@ -46,7 +46,7 @@ pub(crate) use diff::HeldParts;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
 pub(crate) use map::settle_growth;
-pub(crate) use mending::{OldParts, Remains};
+pub(crate) use mending::{LoggedLives, OldParts, Outlived, Remains, Rootless};
 pub(crate) use node::item_bytes;
 pub use parts::{Growth, PartId, Parts, Split};
 pub use path::End;

@@ -225,3 +225,65 @@ fn a_restore_whose_end_is_lost_is_not_called_unfinished() {
     }
     assert!(verdicts.contains(&(true, true)) && !verdicts.contains(&(true, false)), "{verdicts:?}");
 }
+
+/// The queue `key` and one named `idle` have two items each. Then `key` grows large, and its first item is popped.
+/// The record of its growth is lost, and so is that of its deletion, if any. Returns the salvage, and a cluster with it.
+fn salvaged_without_a_growth(
+    dir: &Path,
+    key: &'static str,
+    deletes: bool,
+) -> (harbor::backup::Salvage, Harbor) {
+    const DOOMED: &[u8] = b"the record that is damaged";
+    let (old, queue) = (Harbor::open(dir.join("old")).unwrap(), move || Queue::<u32>::new(key));
+    for key in [key, "idle"] {
+        old.atomically(move |tx| (0..2).try_for_each(|n| Queue::<u32>::new(key).push_back(tx, &n))).unwrap();
+    }
+    old.atomically(move |tx| {
+        (2..9000).try_for_each(|n| queue().push_back(tx, &n)).and(tx.set_raw("note", DOOMED))
+    })
+    .unwrap();
+    assert_eq!(old.atomically(move |tx| queue().pop_front(tx)).unwrap(), Some(0));
+    if deletes {
+        old.atomically(move |tx| queue().clear(tx).and(tx.set_raw("second note", DOOMED))).unwrap();
+        while old.atomically(harbor::internal::simulation::collect_garbage).unwrap() {}
+    }
+    (0..3).for_each(|n| old.atomically(move |tx| tx.set_raw("later", [n])).unwrap());
+    let config = old.config().clone();
+    old.shutdown().unwrap();
+    for file in std::fs::read_dir(dir.join("old")).unwrap().map(|file| file.unwrap().path()) {
+        let mut bytes = std::fs::read(&file).unwrap();
+        let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(DOOMED)));
+        places.into_iter().for_each(|at| bytes[at] ^= 1);
+        std::fs::write(file, bytes).unwrap();
+    }
+    let salvage = harbor::salvage(&config, [dir.join("old")]).unwrap();
+    assert_eq!(salvage.findings.gaps.len(), 1 + usize::from(deletes));
+    salvage.save(dir.join("salvaged"), true).unwrap();
+    let new = Harbor::open(dir.join("new")).unwrap();
+    new.admin().restore_backup(dir.join("salvaged"), false).unwrap();
+    (salvage, new)
+}
+
+fn queue_items(node: &Harbor, key: &'static str) -> Vec<u32> {
+    node.atomically(move |tx| Queue::<u32>::new(key).range(tx, ..)).unwrap()
+}
+
+#[test]
+fn a_popped_item_is_set_aside_though_the_collector_has_freed_its_queue() {
+    let dir = tempfile::tempdir().unwrap();
+    let (salvage, new) = salvaged_without_a_growth(dir.path(), "jobs", true);
+    assert!(queue_items(&new, "jobs").is_empty(), "it is back");
+    assert!(queue_items(&new, "lost+found/1") == [0, 1] && queue_items(&new, "idle") == [0, 1]);
+    assert!(salvage.damaged_collections == [b"jobs"] && salvage.doubtful_collections.is_empty());
+}
+
+/// The parts of the empty key do not name it, just as those of an earlier release do not.
+#[test]
+fn a_popped_item_is_set_aside_though_its_queue_does_not_name_its_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let (salvage, new) = salvaged_without_a_growth(dir.path(), "", false);
+    assert!(queue_items(&new, "").is_empty(), "it is back");
+    assert_eq!(salvage.doubtful_collections, [&b""[..], b"idle"]);
+    assert_eq!(queue_items(&new, "lost+found/doubtful/"), [0, 1]);
+    assert_eq!(queue_items(&new, "lost+found/doubtful/idle"), [0, 1]);
+}

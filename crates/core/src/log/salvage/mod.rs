@@ -17,7 +17,7 @@ mod stores;
 mod survey;
 
 pub use findings::{Doubt, Findings, Gap, SourcePosition};
-pub use replay::Moment;
+pub use replay::{LoggedValue, Moment};
 
 use super::replica::SavedTable;
 use super::store::MARKED_FROM;
@@ -61,6 +61,8 @@ pub struct Salvaged {
     pub objects: Vec<(ObjectId, Value)>,
     /// For each of them, when it was last known to hold that value.
     pub moments: Vec<Moment>,
+    /// For each shard, whether it lies in no gap, so that its objects are as of the last epoch.
+    pub whole_shards: Vec<bool>,
 }
 
 #[derive(Debug)]
@@ -86,7 +88,16 @@ struct Followed {
 impl Wreck {
     /// `read` is given a disk's place in `disks`, or a store's in `stores`, and returns one of its files whole.
     pub fn salvage(
+        self,
+        read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
+    ) -> Result<Salvaged, SalvageError> {
+        self.salvage_and_watch(&mut |_| (), read)
+    }
+
+    /// The same, and shows `watch` every value that is left, even if a later one has replaced it.
+    pub fn salvage_and_watch(
         mut self,
+        watch: &mut dyn FnMut(LoggedValue),
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Salvaged, SalvageError> {
         let (mut lines, mut lineages) = (Lines::default(), vec![None; self.disks.len()]);
@@ -108,7 +119,7 @@ impl Wreck {
 
         let views = BTreeSet::from_iter(histories.iter().map(|(_, it)| it.point.history.tag().view));
         let Followed { mut replayed, progress, disks, unmarked, tables } =
-            self.follow(&chosen, None, &lineages, &views, &mut read)?;
+            self.follow(&chosen, None, &lineages, &views, watch, &mut read)?;
 
         histories.retain(|&(disk, _)| !disks[disk].is_apart);
         self.disks
@@ -127,7 +138,7 @@ impl Wreck {
             let mut newer = vec![&chosen];
             for (_, history) in older.range(..chosen.point.history.tag().view).rev() {
                 let parting = newer.iter().filter_map(|it| it.parting_from(&history.point.history)).min();
-                replayed.merge(self.follow(history, parting, &lineages, &views, &mut read)?.replayed);
+                replayed.merge(self.follow(history, parting, &lineages, &views, watch, &mut read)?.replayed);
                 newer.push(history);
             }
         }
@@ -143,8 +154,9 @@ impl Wreck {
         if !findings.gaps.is_empty() && !findings.doubts.contains(&Doubt::Forced) {
             replayed.extend_to_gaps();
         }
+        let whole_shards = std::mem::take(&mut replayed.whole_shards);
         let (objects, moments) = replayed.into_objects();
-        Ok(Salvaged { findings, objects, moments })
+        Ok(Salvaged { findings, objects, moments, whole_shards })
     }
 
     /// `views` are those whose own histories are at hand. Only such a history has all that a disk of its view holds.
@@ -155,6 +167,7 @@ impl Wreck {
         parting: Option<Epoch>,
         lineages: &[Option<Lineage>],
         views: &BTreeSet<ViewId>,
+        watch: &mut dyn FnMut(LoggedValue),
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Followed, SalvageError> {
         let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
@@ -188,7 +201,7 @@ impl Wreck {
         let counts = |view| view == chosen.point.history.tag().view || !views.contains(&view);
         let extents = survey.extents.into_iter().filter_map(|(view, extent)| counts(view).then_some(extent));
         Ok(Followed {
-            replayed: replay.run(survey.epochs, extents.collect(), parting),
+            replayed: replay.run(survey.epochs, extents.collect(), parting, watch),
             progress: survey.progress,
             disks,
             unmarked,

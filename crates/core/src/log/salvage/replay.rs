@@ -32,9 +32,17 @@ struct ShardSources<'a> {
     writes: BTreeMap<Epoch, Vec<Write>>,
 }
 
+/// A value that some object once had. It is never empty, or the protocol's own.
+pub struct LoggedValue<'a> {
+    pub value: &'a [u8],
+    /// The start of its *stretch*: nothing is lost between this moment and one at which the object had the value.
+    pub since: Moment,
+}
+
 pub(super) struct Replayed {
     pub gaps: Vec<Gap>,
     pub last: Epoch,
+    pub whole_shards: Vec<bool>,
     latest: Latest,
     /// For each history that it has drawn on, where the newest whole state of each shard begins. An object of which nothing
     /// is known from then on had been deleted.
@@ -108,6 +116,7 @@ impl<'a> Merger<'a> {
         mut epochs: BTreeMap<Epoch, Blocks>,
         mut extents: BTreeSet<(Epoch, Epoch)>,
         parting: Option<Epoch>,
+        watch: &mut dyn FnMut(LoggedValue),
     ) -> Replayed {
         let mut rebuilt = BTreeSet::from_iter(epochs.keys().copied());
         let Progress { log_start, durable: mut last, .. } = self.progress;
@@ -140,7 +149,13 @@ impl<'a> Merger<'a> {
             after_tables.push(table.map(|(through, _)| through.next()));
             let (through, objects) = table.unwrap_or((before(log_start), &[]));
             let moment = latest.start_of(through.next());
-            objects.iter().for_each(|(object, value)| latest.note(*object, moment, value.clone()));
+            for (object, value) in objects {
+                latest.show(*object, through.next(), value, watch);
+                latest.note(*object, moment, value.clone());
+            }
+            for (epoch, writes) in sources.writes.range(..=last) {
+                writes.iter().for_each(|it| latest.show(it.object, epoch.next(), &it.value, watch));
+            }
             for (&epoch, writes) in
                 sources.writes.iter_mut().filter(|(it, _)| (through.next()..=last).contains(it))
             {
@@ -151,8 +166,12 @@ impl<'a> Merger<'a> {
         let starts = Vec::from_iter(after_tables.iter().map(|it| it.unwrap_or(oldest_needed)));
         let first = starts.iter().copied().min().unwrap_or(log_start);
         epochs.retain(|epoch, _| (first..=last).contains(epoch));
+        let mut since = first;
         for (epoch, blocks) in epochs {
-            if latest.replay(epoch, blocks, &starts).is_none() {
+            if !rebuilt.contains(&before(epoch)) {
+                since = epoch;
+            }
+            if latest.replay(epoch, blocks, &starts, since, watch).is_none() {
                 rebuilt.remove(&epoch);
                 base.take_if(|&mut (first, last)| (first..=last).contains(&epoch));
             }
@@ -160,7 +179,11 @@ impl<'a> Merger<'a> {
         let beginnings = after_tables.into_iter().map(|it| it.max(base.map(|(first, _)| first)));
         let beginnings = vec![beginnings.map(|epoch| epoch.map(|it| latest.start_of(it))).collect()];
         let accounted_from = firsts.iter().copied().max().unwrap_or(log_start);
-        Replayed { gaps: self.gaps(&firsts, last, &rebuilt), last, latest, beginnings, accounted_from }
+        let whole_shards = Vec::from_iter(self.shards.iter().zip(&firsts).map(|(sources, first)| {
+            (first.0..=last.0).map(Epoch).all(|it| rebuilt.contains(&it) || sources.writes.contains_key(&it))
+        }));
+        let gaps = self.gaps(&firsts, last, &rebuilt);
+        Replayed { gaps, last, whole_shards, latest, beginnings, accounted_from }
     }
 
     /// Each shard needs the epochs from its own first on. A gap may be very long, so only its ends are looked at.
@@ -190,18 +213,39 @@ impl<'a> Merger<'a> {
 
 impl Latest {
     /// A shard takes nothing from before its first epoch: the object's deletion may have been trimmed since.
-    fn replay(&mut self, epoch: Epoch, blocks: Vec<Vec<u8>>, firsts: &[Epoch]) -> Option<()> {
-        let mut by_shard =
-            Vec::from_iter(firsts.iter().map(|&first| (first <= epoch).then(ShardUpdate::default)));
+    fn replay(
+        &mut self,
+        epoch: Epoch,
+        blocks: Vec<Vec<u8>>,
+        firsts: &[Epoch],
+        since: Epoch,
+        watch: &mut dyn FnMut(LoggedValue),
+    ) -> Option<()> {
+        let mut by_shard = Vec::from_iter(firsts.iter().map(|_| Some(ShardUpdate::default())));
         block::merge(blocks, self.format, &mut by_shard)?;
+        let earliest = firsts.iter().copied().min();
         for (update, &first) in by_shard.into_iter().zip(firsts) {
             let ShardUpdate { writes, checkpoint } = update.unwrap_or_default();
+            let writes = writes.to_vec();
+            writes.iter().for_each(|it| self.show(it.object, since, &it.value, watch));
+            for entry in checkpoint.iter().filter(|entry| Some(entry.epoch) >= earliest) {
+                self.show(entry.object, since.min(entry.epoch), &entry.value, watch);
+            }
+            if epoch < first {
+                continue;
+            }
             for entry in checkpoint.into_iter().filter(|entry| entry.epoch >= first) {
                 self.note(entry.object, self.start_of(entry.epoch), entry.value);
             }
-            self.write(epoch, writes.to_vec());
+            self.write(epoch, writes);
         }
         Some(())
+    }
+
+    fn show(&self, object: ObjectId, since: Epoch, value: &Value, watch: &mut dyn FnMut(LoggedValue)) {
+        if !value.is_empty() && !block::present_id(object, self.format).is_internal() {
+            watch(LoggedValue { value, since: self.start_of(since) });
+        }
     }
 
     fn write(&mut self, epoch: Epoch, writes: Vec<Write>) {
@@ -263,8 +307,14 @@ mod tests {
         let mut latest = Latest { log: 1, format: Format::NEWEST, objects: Map::default() };
         (1..=10).for_each(|epoch| latest.note(ObjectId(epoch), Moment { log: 1, epoch }, Value::default()));
         let gaps = vec![Gap { first: 5, last: 6, shards: (1, 2) }];
-        let mut replayed =
-            Replayed { gaps, last: Epoch(9), latest, beginnings: Vec::new(), accounted_from: Epoch(3) };
+        let mut replayed = Replayed {
+            gaps,
+            last: Epoch(9),
+            whole_shards: Vec::new(),
+            latest,
+            beginnings: Vec::new(),
+            accounted_from: Epoch(3),
+        };
         replayed.extend_to_gaps();
         let known = Vec::from_iter((1..=10).map(|object| replayed.latest.objects[&ObjectId(object)].0.epoch));
         assert_eq!(known, [1, 2, 5, 5, 5, 6, 10, 10, 10, 10]);

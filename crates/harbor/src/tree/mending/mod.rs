@@ -10,16 +10,18 @@
 
 mod counted;
 mod plain;
+mod rootless;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use rootless::{LoggedLives, Outlived, Rootless};
+
 use super::garbage;
-use super::key_sum::KeySum;
 use super::map::RawMap;
 use super::memory::MemoryParts;
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
-use super::path::{End, Shape};
+use super::path::End;
 use super::queue::RawQueue;
 use super::root::{Holding, Root, id_of};
 use super::table::OldTable;
@@ -41,10 +43,8 @@ pub(crate) struct OldParts {
     collections: BTreeMap<u64, BTreeMap<u64, Dated>>,
     /// The collections of which the garbage list has a leaf.
     dropped: BTreeSet<u64>,
-    /// For each key that a collection with no root names, the last moment at which that is known.
-    outlived: BTreeMap<KeySum, Moment>,
-    /// The same for each shape, of those that name no key. Parts of an older format do not.
-    nameless: BTreeMap<Shape, Moment>,
+    /// See [`Rootless::last_written`].
+    last_written: BTreeMap<u64, Moment>,
     last_gap: Option<u64>,
 }
 
@@ -122,14 +122,23 @@ impl Remains {
 impl OldParts {
     /// `last_gap` is the first epoch of the log's last gap, if it has any.
     pub fn new(parts: impl Iterator<Item = (PartId, Moment, Bytes)>, last_gap: Option<u64>) -> OldParts {
-        let (collections, dropped, outlived, nameless) = Default::default();
-        let mut old = OldParts { collections, dropped, outlived, nameless, last_gap };
+        let mut old = OldParts {
+            collections: BTreeMap::new(),
+            dropped: BTreeSet::new(),
+            last_written: BTreeMap::new(),
+            last_gap,
+        };
         for (id, moment, bytes) in parts {
             let collection = old.collections.entry(id.collection()).or_default();
             collection.extend(Node::parse(bytes).ok().map(|node| (id.number(), (moment, node))));
         }
         old.drop_garbage();
         old
+    }
+
+    /// The collector may have freed a collection's newest parts, and left one whose deletion is lost. That is not current.
+    pub fn knowing(self, log: &Rootless) -> OldParts {
+        OldParts { last_written: log.last_written.clone(), ..self }
     }
 
     /// Leaves out what the garbage list leads to. A part that is older than the list stays, unless its whole collection
@@ -167,50 +176,13 @@ impl OldParts {
         counted.collect()
     }
 
-    /// Tells it the ids that the keys hold. Any other collection has lost its root to a gap.
-    pub fn note_roots(&mut self, ids: &BTreeSet<u64>) {
-        for (_, parts) in
-            self.collections.iter().filter(|(id, _)| self.last_gap.is_some() && !ids.contains(id))
-        {
-            // Every removal writes one of these.
-            let (fixed, mut is_named) = (parts.range(TOP..=TALLIES), false);
-            for (&number, (moment, node)) in fixed.clone() {
-                if let Some(key) = KeySum::in_part(number, node) {
-                    let last = self.outlived.entry(key).or_default();
-                    (*last, is_named) = (*moment.max(last), true);
-                }
-            }
-            // A queue's ends hold items, a map's tallies hold none, and a sorted set has neither.
-            let shape = match parts.range(TOP + 1..=TALLIES).map(|(_, (_, node))| node.len()).max() {
-                Some(1..) => Shape::Sequence,
-                Some(0) => Shape::Plain,
-                None => Shape::Ranked,
-            };
-            for (_, (moment, _)) in fixed.filter(|_| !is_named) {
-                let last = self.nameless.entry(shape).or_default();
-                *last = *moment.max(last);
-            }
-        }
-    }
-
-    /// Whether a collection whose root is lost may have been that of a key which had this kind at this moment.
-    pub fn may_have_outlived(&self, kind: Kind, moment: Moment) -> bool {
-        kind.is_collection() && self.nameless.get(&Shape::of(kind)).is_some_and(|&later| later > moment)
-    }
-
-    /// What is left of the collection that `key` held at this moment, unless its value can stay as it is.
-    pub fn take_key(&mut self, key: &[u8], kind: Kind, value: &[u8], moment: Moment) -> Option<Remains> {
-        let is_outlived =
-            kind.is_collection() && self.outlived.get(&KeySum::of(key)).is_some_and(|&later| later > moment);
+    /// All the items of a value that is [outlived](Outlived), set aside: any of them may have been removed since.
+    pub fn take_outlived(&mut self, kind: Kind, value: &[u8]) -> Option<Remains> {
         let large = self.take_by_root(kind, value);
-        if !is_outlived {
-            return large;
-        }
-        // A lost write gave the key another collection, from which any of these items may have been removed.
         let table = large.as_ref().and_then(|remains| remains.table.clone());
         let aside = match large {
             Some(remains) => [remains.kept, remains.aside].concat(),
-            None => items_of([&(moment, Node::parse(value.into()).ok()?)]),
+            None => items_of([&(Moment::default(), Node::parse(value.into()).ok()?)]),
         };
         Some(Remains { kind, kept: Vec::new(), aside, table, is_damaged: true })
     }
@@ -228,7 +200,8 @@ impl OldParts {
 
     fn take(&mut self, kind: Kind, id: u64) -> Remains {
         let parts = self.collections.remove(&id).unwrap_or_default();
-        let newest = parts.values().map(|&(moment, _)| moment).max().unwrap_or_default();
+        let moments = parts.values().map(|(moment, _)| moment).chain(self.last_written.get(&id));
+        let newest = moments.max().copied().unwrap_or_default();
         let wreckage = Wreckage { kind, parts, newest, last_gap: self.last_gap };
         match kind {
             Kind::List | Kind::SortedSet => counted::sort_out(&wreckage),

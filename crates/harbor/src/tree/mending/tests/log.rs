@@ -2,12 +2,13 @@
 
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
+use crate::encoding::keys::Key;
 use crate::tree::memory::MemoryParts;
-use crate::tree::mending::{Items, OldParts, items_of};
+use crate::tree::mending::{Items, LoggedLives, OldParts, items_of};
 use crate::tree::node::Node;
 use crate::tree::parts::TALLIES;
 use crate::tree::path::Shape;
-use crate::tree::{PartId, Root, id_of};
+use crate::tree::{PartId, Root};
 use harbor_core::salvage::Moment;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,13 +89,16 @@ impl Log {
         self.parts.begin();
     }
 
+    fn is_spared(&self, id: &PartId) -> bool {
+        matches!(self.setting, Setting::OneShardLeft(seed) if fastrand::Rng::with_seed(seed ^ id.number()).bool())
+    }
+
     /// Each part's last value that is left, which is known until the next record that is lost.
     pub fn left_without(&self, lost: &Lost) -> Vec<(PartId, Moment, Bytes)> {
         let mut left = BTreeMap::new();
-        let is_spared = |id: &PartId| matches!(self.setting, Setting::OneShardLeft(seed) if fastrand::Rng::with_seed(seed ^ id.number()).bool());
         for (at, record) in self.records.iter().enumerate() {
             let epoch = *lost.range(at + 1..).next().unwrap_or(&self.records.len()) as u64;
-            let record = record.iter().filter(|(id, _)| !lost.contains(&at) || is_spared(id));
+            let record = record.iter().filter(|(id, _)| !lost.contains(&at) || self.is_spared(id));
             left.extend(record.map(|(id, bytes)| (*id, (Moment { log: 1, epoch }, bytes.clone()))));
         }
         left.into_iter().filter_map(|(id, (moment, bytes))| Some((id, moment, bytes?))).collect()
@@ -112,7 +116,7 @@ impl Log {
         OldParts::new(self.left_without(lost).into_iter(), last_gap.map(|&at| at as u64))
     }
 
-    /// What the key is left with, if the last write to the key itself is lost, and the salvage does not call it doubtful.
+    /// What the key is left with, if the last write to the key itself is lost.
     pub fn kept_by_an_old_root(&self, lost: &Lost, kind: Kind) -> Option<Items> {
         let is_written = |&at: &usize| at == 0 || self.roots[at] != self.roots[at - 1];
         let mut writes = (0..self.roots.len()).rev().filter(is_written).peekable();
@@ -120,14 +124,21 @@ impl Log {
         let at = writes.find(|at| !lost.contains(at))?;
         let (root, moment) =
             (self.roots[at].clone()?, Moment { log: 1, epoch: *lost.range(at..).next()? as u64 });
-        let mut old = self.without(lost);
-        old.note_roots(&id_of(kind, &root).into_iter().collect());
-        // Only the parts of an older format have that excuse.
-        if matches!(self.setting, Setting::UpgradeAfter(_)) && old.may_have_outlived(kind, moment) {
-            return None;
+        let mut lives = LoggedLives::default();
+        lives.note(Key::plain(KEY), kind, &root, stretch_of(at, lost));
+        for (at, record) in self.records.iter().enumerate() {
+            for (id, bytes) in record.iter().filter(|(id, _)| !lost.contains(&at) || self.is_spared(id)) {
+                bytes.iter().for_each(|it| lives.note(id.key(), Kind::String, it, stretch_of(at, lost)));
+            }
         }
+        let rootless = lives.rootless();
+        let mut old = self.without(lost).knowing(&rootless);
+        let remains = match rootless.verdict(KEY, kind, &root, moment) {
+            Some(_) => old.take_outlived(kind, &root),
+            None => old.take_by_root(kind, &root),
+        };
         let as_it_is = || items_of([&(moment, Node::parse(root.clone()).unwrap())]);
-        Some(old.take_key(KEY, kind, &root, moment).map_or_else(as_it_is, |remains| remains.kept))
+        Some(remains.map_or_else(as_it_is, |remains| remains.kept))
     }
 
     /// Draws 16 ways to lose records.
@@ -157,8 +168,13 @@ impl Log {
     }
 }
 
+/// When the stretch began that has what this record left.
+pub fn stretch_of(record: usize, lost: &Lost) -> Moment {
+    Moment { log: 1, epoch: lost.range(..=record).last().map_or(0, |&at| at as u64 + 1) }
+}
+
 /// With no checksums, and no numbers of visits.
-fn in_older_format(shape: Shape, id: PartId, bytes: &Bytes) -> Bytes {
+pub fn in_older_format(shape: Shape, id: PartId, bytes: &Bytes) -> Bytes {
     let mut node = Node::parse(bytes.clone()).unwrap();
     if !node.is_leaf() {
         let links = Vec::from_iter(node.children().map(|(least, child)| (least, child.encode(None))));
@@ -171,15 +187,19 @@ fn in_older_format(shape: Shape, id: PartId, bytes: &Bytes) -> Bytes {
     }
 }
 
+/// `HARBOR_SALVAGE_SEEDS=FROM..TO` names other seeds.
+pub fn seeds_or(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    std::env::var("HARBOR_SALVAGE_SEEDS").map_or(usual, |seeds| {
+        let (from, to) = seeds.split_once("..").expect("FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    })
+}
+
 impl Score {
-    /// Runs these seeds in each setting. `HARBOR_SALVAGE_SEEDS=FROM..TO` names others, and shows the scores.
+    /// Runs these seeds in each setting, and shows the scores.
     pub fn of(seeds: std::ops::Range<u64>, run: impl Fn(u64, Setting, &mut Score)) -> [Score; 4] {
-        let named = std::env::var("HARBOR_SALVAGE_SEEDS").ok().map(|seeds| {
-            let (from, to) = seeds.split_once("..").expect("FROM..TO");
-            from.parse().unwrap()..to.parse().unwrap()
-        });
         let mut scores = <[Score; 4]>::default();
-        for seed in named.unwrap_or(seeds) {
+        for seed in seeds_or(seeds) {
             Setting::all(seed)
                 .into_iter()
                 .zip(&mut scores)

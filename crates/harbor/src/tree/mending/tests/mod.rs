@@ -1,3 +1,4 @@
+mod keys;
 mod log;
 mod maps;
 mod queues;

@@ -177,7 +177,7 @@ fn a_popped_item_is_not_back_though_its_queue_was_then_deleted() {
         history.log.commit(history.queue.root());
     }
     let kept = numbers(&history.log.kept_by_an_old_root(&Lost::from([1, 3]), Kind::List).unwrap());
-    harbor_known_bugs::expect_failure(2183, "is back", || assert!(!kept.contains(&1), "it is back"));
+    assert!(!kept.contains(&1), "it is back");
 }
 
 #[test]
