@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 const MARK: &str = "made-by-harbor-bench";
 const LOGS: &str = "logs";
 pub const TLS_DIR: &str = "tls";
-/// All that a run puts in its folder, beside the nodes' data.
+/// All that a run puts in its folder, beside the nodes' data and their stores.
 const NAMES: [&str; 7] = [MARK, LOGS, TLS_DIR, CONFIG_FILE, "faults.json", "run", "saved"];
 
 /// Where the user wants the data.
@@ -140,13 +140,35 @@ fn clusters_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let is_data = |name: &str| {
         name.strip_prefix("node-").is_some_and(|id| id.trim_end_matches(".kept-marks").parse::<u16>().is_ok())
     };
+    let is_store = |name: &str| {
+        let place = name.strip_prefix("store-").and_then(|place| place.split_once('-'));
+        place.is_some_and(|(site, rack)| [site, rack].iter().all(|number| number.parse::<u16>().is_ok()))
+    };
     let mut files = Vec::new();
     for entry in fs::read_dir(dir)? {
         let name = entry?.file_name();
-        if name.to_str().is_some_and(|name| NAMES.contains(&name) || is_data(name)) {
+        if name.to_str().is_some_and(|name| NAMES.contains(&name) || is_data(name) || is_store(name)) {
             files.push(dir.join(name));
         }
     }
     files.sort_by_key(|file| file.ends_with(MARK));
     Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_removes_its_stores_and_nothing_of_the_users() {
+        let dir = tempfile::tempdir().unwrap();
+        let place = Place { dir: Some(dir.path().into()), keep: false };
+        let workspace = Workspace::claim(&place, None).unwrap();
+        for name in ["node-7", "store-2-15", "store-of-mine"] {
+            fs::create_dir(workspace.dir().join(name)).unwrap();
+        }
+        drop(workspace);
+        let left = Vec::from_iter(fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().file_name()));
+        assert_eq!(left, ["store-of-mine"]);
+    }
 }
