@@ -89,6 +89,10 @@ enum MachineKind {
     Noisy,
     /// A few hosts are far noisier than the rest, and round trips are 1.7 ms or more
     Uneven,
+    /// The host takes 9% of the time, in stalls of 10 to 40 ms
+    Harsh,
+    /// All nodes share one machine of 32 cores
+    Crowded,
 }
 
 impl MachineKind {
@@ -99,6 +103,8 @@ impl MachineKind {
             MachineKind::Slow => Some(MachineModel::SLOW),
             MachineKind::Noisy => Some(MachineModel::NOISY),
             MachineKind::Uneven => Some(MachineModel::UNEVEN),
+            MachineKind::Harsh => Some(MachineModel::HARSH),
+            MachineKind::Crowded => Some(MachineModel::CROWDED),
         }
     }
 }

@@ -86,18 +86,27 @@ impl Setup {
         self
     }
 
-    /// Puts each rack on one such machine, with the batch intervals that its nodes would choose there.
+    /// Puts each rack on one such machine, or all if it is shared, with the batch intervals that its nodes would choose there.
     pub fn on(mut self, model: MachineModel) -> Setup {
         let (members, network) = (&self.settings.members, &mut self.network);
         let racks = members.chunk_by(|a, b| (a.site, a.rack) == (b.site, b.rack));
-        let neighbours = racks.map(<[Member]>::len).max().unwrap_or(1);
+        let neighbours =
+            if model.is_shared { members.len() } else { racks.map(<[Member]>::len).max().unwrap_or(1) };
         let widest_rtt = self.settings.timing.widest_rtt;
         self.settings.timing =
             Timing { widest_rtt, ..Timing::for_cluster(members.len(), neighbours, model.cores) };
         // The machines now take the time that these figures stood for.
-        (network.rack_rtt, network.per_packet, self.loop_time) = Default::default();
-        network.site_rtt = network.site_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
-        network.wide_rtt = network.wide_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
+        (network.per_packet, self.loop_time) = Default::default();
+        if model.is_shared {
+            let cell_size = Settings::crowded_cell_size(neighbours, neighbours, model.cores);
+            (self.settings.cell_size, self.settings.ample_slack) =
+                (self.settings.cell_size.or(cell_size), cell_size);
+            self.stores = true;
+        } else {
+            network.rack_rtt = Duration::ZERO;
+            network.site_rtt = network.site_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
+            network.wide_rtt = network.wide_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
+        }
         self.disk = DiskModel { sync: Duration::from_micros(600), jitter: 1.0, ..self.disk };
         Setup { machines: Some(model), ..self }
     }
