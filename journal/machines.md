@@ -33,6 +33,8 @@ The code is in `crates/sim/src/world/machines/`, and the prices are in its `mode
 | `slow` | 1.4 | the same | 6%, by 0.5 ms |
 | `noisy` | 1.1 | 2.5%, in stalls of 6 ms | 4%, by 0.7 ms |
 | `uneven` | 1.1 | 1 to 11% by machine, in stalls of 4.5 ms | 4 to 24%, by 1.2 ms |
+| `harsh` | 1.1 | 9%, in stalls of 10 to 40 ms | 4%, by 0.7 ms |
+| `crowded`: [all nodes on 32 cores](rounds.md#why-one-machine-was-worse) | 1.5 | as `quiet` | as `quiet` |
 
 `uneven` came later, when [the other three had hidden a collapse](ring-on-real-machines.md). A few of its machines are far worse than the rest, and no round trip is under 1.7 ms.
 It gave the first ring's peak a p50 / p99 of 93 / 1,367 ms in 3 s, and its cold requests 78 / 221. Real runs with the same lap had 90 / 1,361 and 72 / 220, though others had 4,400. Use it before trusting a scheduler.

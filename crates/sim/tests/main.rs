@@ -34,6 +34,7 @@ mod readers;
 mod refusals;
 mod relays;
 mod reroutes;
+mod rounds;
 mod scheduler;
 mod sick_nodes;
 mod slow_cells;

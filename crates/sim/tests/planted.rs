@@ -24,6 +24,7 @@ fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
     };
     let can_show_it = |&seed: &u64| match bug {
         Bug::RerunHostedCall => random::has_procedures(seed),
+        Bug::KeepOwners => random::has_rounds(seed),
         _ => signs != NO_ORDER || random::has_redis_clients(seed),
     };
     let failed = (0..).filter(can_show_it).take(MOST_SEEDS as usize).par_bridge().find_map_any(hunt);
@@ -76,6 +77,7 @@ caught! {
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
     keeping_every_value_at_a_hub: KeepEveryValue => &["a hub holds too much"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
+    keeping_the_owners_of_a_round: KeepOwners,
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_snapshot_at_the_watermark: AnswerAtWatermark => WRONG_SNAPSHOT,
     mixing_a_snapshot_with_the_object_table: MixSnapshotWithTable => WRONG_SNAPSHOT,

@@ -39,7 +39,7 @@ pub(super) fn after_conflict(
         Scheduler::Window if conflicts > WINDOW_DRAWS => RivalVerdict::Prevail,
         Scheduler::Window => RivalVerdict::Wait(attempt * rng.u32(0..WINDOW_FRAMES << (conflicts - 1))),
         Scheduler::Naive => RivalVerdict::RetryNow,
-        Scheduler::Ring | Scheduler::Fifo => RivalVerdict::Prevail,
+        Scheduler::Ring | Scheduler::Rounds | Scheduler::Fifo => RivalVerdict::Prevail,
     }
 }
 

@@ -96,6 +96,8 @@ pub enum Bug {
     SettleAtSecondHub,
     // Directory
     WriteDespiteCopies,
+    /// A round begins with the owners of the last.
+    KeepOwners,
     // Expiry
     /// A run calls a key gone by its own clock, however old its value is.
     TrustOldExpiry,

@@ -106,7 +106,7 @@ impl Settings {
     }
 }
 
-/// Who gets each object next. All but `Ring` are rivals, kept to be measured against: the cluster
+/// Who gets each object next. All but `Ring` and `Rounds` are rivals, kept to be measured against: the cluster
 /// file's `scheduler` says what they gain and lose, and `journal/sweep.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -118,6 +118,9 @@ pub enum Scheduler {
     Naive,
     Backoff,
     Window,
+    /// Admits in rounds, each of which gives an object to one cell. It holds a backlog on hot objects where the ring
+    /// falls behind. It is off until it has matched the ring on every workload: see `journal/rounds.md`.
+    Rounds,
 }
 
 #[derive(Clone, Debug)]

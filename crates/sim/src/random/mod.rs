@@ -50,7 +50,7 @@ mod twins;
 mod waiting;
 
 pub use chaos::Kind;
-pub use plan::{Severity, Skew};
+pub use plan::{Severity, Skew, has_rounds};
 pub use redis::{has_redis_clients, has_redis_collections};
 pub use space::wear;
 pub use traffic::has_procedures;

@@ -10,13 +10,16 @@
 //! Invariant: once a knot's oldest request is overdue, no bundle takes any of its objects before it.
 //! `journal/bundles.md` has the measurements.
 
-use super::parking::Parked;
+use super::layers::put_in_layers;
+use super::leaving::Leaving;
+use super::parked::Parked;
 use super::scales::Scales;
 use super::wait_queues::{LEAST_TURN, QueueEstimate, QueueEstimates, StopId};
+use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::client::Mode;
 use crate::types::messages::{Claim, Request, Ticket};
-use crate::types::{ObjectId, Time};
+use crate::types::{ObjectId, Rare, Time};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -105,8 +108,27 @@ impl Bundles {
         }
     }
 
+    /// Nothing else waits for their turns.
+    pub fn go_on(
+        &mut self,
+        cx: &mut Context,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+        leaving: &mut Leaving,
+    ) {
+        let mut bundles = self.take(cx.now, wait_queues, scales);
+        bundles.sort_by_key(|Parked { request, .. }| (request.ticket.cell, request.member));
+        put_in_layers(&mut bundles, |_| true);
+        for parked in bundles {
+            cx.reached(Rare::RequestGoesInBundle);
+            wait_queues.join(&parked.request, None, false, scales);
+            parked.under.inspect(|under| wait_queues.unpark(under.object));
+            leaving.push(parked);
+        }
+    }
+
     /// The bundles of all knots that are ready for one, in no order. `wait_queues` still counts them as parked.
-    pub fn take(&mut self, now: Time, wait_queues: &QueueEstimates, scales: &Scales) -> Vec<Parked> {
+    fn take(&mut self, now: Time, wait_queues: &QueueEstimates, scales: &Scales) -> Vec<Parked> {
         let mut goes = vec![false; self.waiting.len()];
         for knot in self.knots() {
             self.choose(now, &knot, wait_queues, scales).into_iter().for_each(|place| goes[place] = true);

@@ -4,13 +4,14 @@
 //! several objects form one long chain, while most objects lie idle. So each goes into the first *layer* in which it
 //! conflicts with nobody: a greedy colouring of the conflict graph.
 
+use super::parked::Parked;
 use crate::table::Map;
 use crate::types::ObjectId;
 use crate::types::client::Mode;
 use crate::types::messages::Claim;
 
 #[derive(Default)]
-pub(super) struct Layers(Map<ObjectId, Taken>);
+struct Layers(Map<ObjectId, Taken>);
 
 /// A bit for each layer.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +36,18 @@ impl Layers {
         }
         layer
     }
+}
+
+/// Short bodies stay in front, in their order: for them the objects' moves matter more.
+pub(super) fn put_in_layers(batch: &mut Vec<Parked>, is_long: impl Fn(&Parked) -> bool) {
+    if !batch.iter().any(&is_long) {
+        return;
+    }
+    let mut layers = Layers::default();
+    let mut layer = |parked: &Parked| if is_long(parked) { layers.place(&parked.request.claims) } else { 0 };
+    let mut layered = Vec::from_iter(batch.drain(..).map(|parked| (layer(&parked), parked)));
+    layered.sort_by_key(|&(layer, _)| layer);
+    batch.extend(layered.into_iter().map(|(_, parked)| parked));
 }
 
 #[cfg(test)]

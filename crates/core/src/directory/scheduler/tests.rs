@@ -39,6 +39,7 @@ impl Root {
                 &settings,
                 &Vec::from_iter((0..CELLS).map(|cell| usize::from(cell / 8))),
                 Level::Root,
+                OwnerKind::Cell,
             ),
             cx: Context::new(Time(0), settings, Incarnation::default(), 0),
             rng: fastrand::Rng::with_seed(1),

@@ -15,9 +15,15 @@ const LONG_BODY_US: u32 = 1000;
 /// A turn that wants a hot object keeps its others for a lap. So many on one of those hold it all the time. Unless it is
 /// then hot too, the followers' other objects link all work into one convoy. So the later a lap, the more is sorted.
 const LONG_TOURING_QUEUE: u32 = 3;
+/// So many turns and parked requests make an object hot, where it goes in rounds.
+const BUSY: u32 = 6;
+/// A body of less than this costs less than a handoff.
+const SHORT_BODY: Duration = Duration::from_micros(250);
 /// Counting a turn costs table entries and a message, so of those with no hot object only a *sample* is counted: up to
 /// this many under way. Whoever meets one is counted too, which finds the objects that have queues though they are seldom written.
 const SAMPLE: usize = 128;
+/// In rounds, any counted turn opens entries for all its objects while fewer than this are under way.
+const WATCHED: usize = 512;
 
 /// An index into the ring's stops.
 pub(super) type StopId = usize;
@@ -31,6 +37,8 @@ pub(super) struct QueueEstimates {
     cold_turns: usize,
     /// Of the turns that do. They stand in for an object's own, until one of those has been timed.
     hot_bodies: Bodies,
+    /// The ring needs every object of such a turn, to find its followers.
+    watches_hot_turns: bool,
 }
 
 #[derive(Default)]
@@ -78,6 +86,10 @@ struct CountedTurn {
 }
 
 impl QueueEstimates {
+    pub fn new(watches_hot_turns: bool) -> QueueEstimates {
+        QueueEstimates { watches_hot_turns, ..QueueEstimates::default() }
+    }
+
     pub fn prefetch(&self, claims: &[Claim]) {
         claims.iter().for_each(|claim| self.queues.prefetch(claim.object));
     }
@@ -134,13 +146,15 @@ impl QueueEstimates {
     /// the count would spread to ever more turns as they took longer, and a backlog would make each request dearer.
     /// Only between distant sites is that worth its price.
     pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool, scales: &Scales) {
-        let is_touring = request.wants_hot_object();
+        let is_watched = match self.watches_hot_turns {
+            true => request.wants_hot_object() || under.is_some() || !scales.is_sample_enough(),
+            false => self.turns.len() < WATCHED,
+        };
         let mut claims = SmallVec::<[Claim; 8]>::from_slice(&request.claims);
-        let is_watched = is_touring || is_late || under.is_some() || self.samples(request);
-        if !is_watched && scales.is_sample_enough() {
-            claims.retain(|claim| self.queues.get(claim.object).is_some());
+        if !(is_watched || is_late || self.samples(request)) {
+            claims.retain(|claim| under == Some(claim.object) || self.queues.get(claim.object).is_some());
         }
-        let turn = CountedTurn { claims, is_touring, is_late };
+        let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late };
         for claim in &turn.claims {
             let queue = self.queues.get_or_insert_with(claim.object, QueueEstimate::default);
             queue.count(claim.mode, &turn, 1);
@@ -234,6 +248,21 @@ impl QueueEstimate {
 
     pub fn is_long(&self, scales: &Scales) -> bool {
         self.all.writers >= scales.long_queue || self.touring.writers >= LONG_TOURING_QUEUE
+    }
+
+    /// Whether a newcomer must wait outside. Those that have found it full go first, when there is room again.
+    pub fn keeps_out(&self, mode: Mode, most_work: Duration) -> bool {
+        self.is_full(mode, most_work) || self.overtaking.is_some()
+    }
+
+    /// Whether so many wait for it, in its queue or parked, that each delay of a turn adds to a chain.
+    pub fn is_busy(&self) -> bool {
+        self.all.writers + self.parked >= BUSY
+    }
+
+    /// An object with a backlog of long bodies goes as fast as its wait queue has room, and rounds do not wait for it.
+    pub fn sets_pace(&self, scales: &Scales) -> bool {
+        self.body() < SHORT_BODY || self.backlog() < scales.work
     }
 
     /// How long one of its turns usually takes. Unlike any time seen from here, that is nobody else's fault.

@@ -1,0 +1,108 @@
+//! When the next round may open: once the oldest of the latest few has finished, or has been waited for in vain.
+//!
+//! A round is finished when its *awaited* turns are. Those are the ones that met another, so most turns cost no report.
+
+use super::owners::OwnerId;
+use super::scales::Scales;
+use super::wait_queues::{LEAST_TURN, QueueEstimates};
+use crate::context::Context;
+use crate::table::Map;
+use crate::types::messages::Ticket;
+use crate::types::{Rare, Time};
+use std::collections::VecDeque;
+
+/// How many rounds may be unfinished. An object can move about so often between an admission and the news of its turn's end.
+const UNFINISHED: usize = 6;
+/// But their tours may not add up to more than a lap, or a request for a hot object would wait for several.
+const LAP: u32 = 1 << OwnerId::BITS;
+/// A round awaits all its hot turns, and others that have met one only while it awaits fewer than this.
+const FEW: u32 = 64;
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    /// From the oldest unfinished one on.
+    rounds: VecDeque<Round>,
+    /// The number of the first of those, and of the open round.
+    first: u64,
+    open: u64,
+    /// The open round's, until it awaits somebody.
+    toured: u32,
+    /// Each with the number of its round.
+    awaited: Map<Ticket, u64>,
+    /// Since when the next round has waited, and for how many turns at first.
+    waiting: Option<(Time, u32)>,
+}
+
+struct Round {
+    awaited: u32,
+    /// How far its tour went.
+    toured: u32,
+}
+
+impl Pacing {
+    pub fn must_wait(&self) -> bool {
+        let toured = || self.rounds.iter().map(|round| round.toured).sum::<u32>();
+        self.rounds.len() >= UNFINISHED || self.rounds.len() > 1 && toured() >= LAP
+    }
+
+    /// Until when the next round must wait, if it must. Once its patience is over, all that it awaits is late.
+    pub fn wait(
+        &mut self,
+        cx: &mut Context,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+    ) -> Option<Time> {
+        if !self.must_wait() {
+            return None;
+        }
+        // Much work under way explains a long wait. So does the work that the round has done meanwhile.
+        let (since, at_first) = *self.waiting.get_or_insert((cx.now, self.rounds[0].awaited));
+        let done = LEAST_TURN * at_first.saturating_sub(self.rounds[0].awaited);
+        let deadline = since + scales.work + wait_queues.least_work().max(done) * 2;
+        if cx.now < deadline {
+            return Some(deadline);
+        }
+        cx.reached(Rare::LateTurnLeftBehind);
+        // It has waited as long for the later rounds. To wait again for each would add those waits up.
+        self.awaited.drain().for_each(|(ticket, _)| wait_queues.make_late(ticket));
+        self.rounds.clear();
+        None
+    }
+
+    pub fn stop_waiting(&mut self) {
+        self.waiting = None;
+    }
+
+    /// A round that awaits nobody takes no place among the unfinished.
+    pub fn open_round(&mut self) {
+        self.stop_waiting();
+        (self.open, self.toured) = (self.first + self.rounds.len() as u64, 0);
+    }
+
+    /// The open round's tour begins at one owner, and ends with the other.
+    pub fn note_tour(&mut self, first: OwnerId, last: OwnerId) {
+        self.toured = u32::from(last.wrapping_sub(first)) + 1;
+    }
+
+    pub fn awaits_few(&self) -> bool {
+        let open = self.open.checked_sub(self.first).and_then(|place| self.rounds.get(place as usize));
+        open.is_none_or(|round| round.awaited < FEW)
+    }
+
+    pub fn await_turn(&mut self, ticket: Ticket) {
+        self.open = self.open.clamp(self.first, self.first + self.rounds.len() as u64);
+        match self.rounds.get_mut((self.open - self.first) as usize) {
+            Some(round) => round.awaited += 1,
+            None => self.rounds.push_back(Round { awaited: 1, toured: std::mem::take(&mut self.toured) }),
+        }
+        self.awaited.insert(ticket, self.open);
+    }
+
+    pub fn turn_ended(&mut self, ticket: Ticket) {
+        let Some(round) = self.awaited.remove(&ticket) else { return };
+        self.rounds[(round - self.first) as usize].awaited -= 1;
+        while self.rounds.pop_front_if(|round| round.awaited == 0).is_some() {
+            self.first += 1;
+        }
+    }
+}
