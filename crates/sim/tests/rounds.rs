@@ -95,3 +95,10 @@ fn on_harsh_hosts_rounds_hold_a_peak_that_arrival_order_does_not() {
         [Scheduler::Rounds, Scheduler::Fifo].map(|scheduler| share_held(scheduler, 600, 6000, peak));
     assert!(rounds > 0.85 && fifo < 0.6, "{rounds} against {fifo}");
 }
+
+/// Windows of this size would let two thirds through, if they did not stretch.
+#[test]
+fn on_harsh_hosts_the_window_does_not_cap_the_rate() {
+    let share = share_held(Scheduler::Ring, 4, 3000, "{ share = 1, range = [0, 50000] }");
+    assert!(share > 0.85, "{share}");
+}

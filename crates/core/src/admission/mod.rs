@@ -7,7 +7,7 @@
 //! | [`asking`] | member | objects that are asked for |
 //! | [`budget`] | member | bytes written and not yet durable |
 //! | [`kept`] | member | bytes that runs have read, and keep between turns |
-//! | [`queue`] | hub | requests under way, and their objects |
+//! | [`queue`] | hub | requests under way, and their objects. Its window follows the latency by a [`stretch`] |
 //! | [`credit`] | both | extensions of turns, where many are in vain |
 //!
 //! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
@@ -28,6 +28,7 @@ mod member_queues;
 mod places;
 mod queue;
 mod shares;
+mod stretch;
 
 pub(crate) use asking::{Asking, Need};
 pub(crate) use budget::{Budget, BudgetGrantee, BudgetVerdict};
