@@ -27,7 +27,7 @@ It replaces the members' [pacing of their backlog](stalls.md). A place in the wi
 - **A scheduler parks it,** and tells its hub. A tour needs a long backlog to be quick, and nobody should queue behind one.
 - **200 ms pass.** It is then in line behind something stuck.
 
-The window grows with the distance between sites, and with the paces. Its size matters little. A 10 s surge to 400,000 a second, on 1 million objects:
+The window grows with the distance between sites, and with the paces. It now [follows the latency](rounds.md#the-window) too. Its size matters little. A 10 s surge to 400,000 a second, on 1 million objects:
 
 | Window | Commits in each second, thousands | Largest node, MB |
 |---|---|--:|

@@ -1,6 +1,6 @@
 # Rounds, and a window that follows the latency
 
-**Decision.** `--scheduler rounds` admits in rounds, each of which gives an object to one cell. The code is `directory/scheduler/rounds.rs`. The ring is still the default: [what remains](#what-remains) says why.
+**Decision.** `--scheduler rounds` admits in rounds, each of which gives an object to one cell. The code is `directory/scheduler/rounds.rs`. The ring is still the default, since **on one real, crowded machine rounds are still worse.**
 A hub's window stretches with the time that requests take to get their objects (`admission/stretch.rs`).
 
 Waits are p50 / p99 in ms, and *k* is thousands of commits a second. *Cold* wants none of the hottest 1,000 objects. *Behind* means that over 1% had no answer when the run ended.
@@ -104,7 +104,7 @@ The simulator had no such machine, so we added `--machines crowded`. Its ring ha
 
 ## The window
 Every 50 ms a hub sets its window to the mean stay in it, in units of 25 ms, between one and four times the plain size.
-A stay counts for at most twice the time for which its objects travelled, since more requests do not help a root that is behind. The places in the directory, and the shares, do not stretch.
+The mean counts for at most twice the time for which objects travelled, since more requests do not help a root that is behind. The places in the directory, and the shares, do not stretch.
 
 Under the ring a wide window [makes chains](tick.md#the-window-is-too-wide-for-a-full-machine). With n requests under way, one of the flat job's meets n / 12,500 others, and chains grow without end from one on.
 That explains why 7,200 were safe and 14,400 were not. So a hub counts how often cold turns find a wait queue, and stretches only while that is under 0.75 a turn. Rounds need no such limit.
@@ -115,10 +115,27 @@ That explains why 7,200 were safe and 14,400 were not. So a hub counts how often
 | `crowded`, 1.6 times the rate | 239k, 126 / 233 | 239k, 125 / 255 | 241k, 126 / 259 |
 | ... hops in the chain behind a turn | 16 | 41 | 54 |
 
+Those runs cut each stay short by itself. That hid stalls on the way to the root: 48 harsh nodes with a tiny window committed 68% of what was offered. Comparing the means passes 85%, which a test guards. We did not repeat the table.
+
 ## Real processes
+600 processes on 32 EPYC cores, with stores in memory, a thin link, and 10 s after 4 s of warm-up. Three sets, each in this order, and all verified. The host was busiest in the first, and in its first runs.
+
+| `shift-peak` | First | Second | Third | Mean ms in queues and travel | µs a commit | The root's cores |
+|---|--:|--:|--:|--:|--:|--:|
+| Rounds | 14% given up | 276 / 2,369 | 367 / 4,720 | 208; 104; 121 | 197; 178; 176 | 0.64 to 0.80 |
+| The ring, a fixed window | 11% given up | 1.5% given up | 68 / 815 | 102; 42; 17 | 179; 160; 161 | 0.50 to 0.60 |
+| The ring, a stretching one | 74 / 1,809 | 91 / 5,524, 0.08% given up | 71 / 1,574 | 20; 29; 18 | 162; 161; 162 | 0.61 to 0.65 |
+
+`shift-change` had 54 / 75 or 76 under each of the three, in one run each. **No run held the peak well,** and each began with a backlog from its cold start.
+The stretch shows no harm here, and no proven gain. Rounds have four times the ring's median, and cost a tenth more. The simulator hinted at that only with prices a fifth higher.
+We suppose that a backlog makes rounds long, so that six of them keep objects for 100 ms, and cold requests queue behind them.
+
+An earlier set, with a log that was written only for its timing and could not be read back, ranked nothing. The ring gave up 0.7, 3.8 and 7.4%, and rounds 2.1%. Two runs of rounds were stopped after over a minute, and **the ring's worst did not verify.**
+We did not keep the reason. All ran for longer than that log is good for, and nothing like it came again in the twelve runs above.
 
 ## Wrong guesses
 - **That rounds need no marks,** since an object that has waited leaves at once anyway. It does, but nobody is listening.
+- **That the marks were the whole cure.** They are in the simulator, whose crowded machine has no backlog to work off.
 - **That a longer tour helps,** for its shorter moves. It is the ring's wave again.
 - That no window is needed. Without one the model's overloaded cluster parks most requests: 343k, against 377k.
 - That free objects, or independent sets, are enough. The gain is in sharing a move within a cell.
@@ -126,3 +143,8 @@ That explains why 7,200 were safe and 14,400 were not. So a hub counts how often
 - That each object should keep its own pace; a calendar of future rounds; fetching for parked requests. Drafts of all three lost in the model.
 
 ## What remains
+1. **Match the ring on one real machine.** Bound the unfinished rounds by their time, not their number, and find what makes the root and the commits dearer.
+2. Measure this version on many machines, and on the other workloads: `one-berth`, `far`, `limp` and the Zipf ones have figures only from the trial. Nor have the fresh draws of `--stability` been run.
+3. With rounds as the default, 113 of the 114 stories of scheduling, starvation, overload, stability, local work, slow links, crowds, extensions and wide requests passed. The other expects the ring's followers to park.
+   One case of [bug 73](bugs/73-long-waits-after-a-disturbance.md) did not show. That bug and [530](bugs/530-hottest-objects-keep-their-backlog.md) stay open: on 48 harsh nodes with a peak of 7,000 a second, rounds had 201 / 1,687 and the ring 145 / 1,082.
+4. Then delete `heat.rs`, `ring.rs`, `parking.rs`, the ring's half of `policy.rs`, and the count of meetings.

@@ -118,8 +118,8 @@ pub enum Scheduler {
     Naive,
     Backoff,
     Window,
-    /// Admits in rounds, each of which gives an object to one cell. It holds a backlog on hot objects where the ring
-    /// falls behind. It is off until it has matched the ring on every workload: see `journal/rounds.md`.
+    /// Admits in rounds, each of which gives an object to one cell. The cluster file's `scheduler` says what it
+    /// gains and why it is off, and `journal/rounds.md`.
     Rounds,
 }
 
