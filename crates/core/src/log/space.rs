@@ -46,7 +46,7 @@ impl Meter {
     }
 
     /// What to tell the hub, if the room has changed by much. Only for a live view.
-    pub fn news(&mut self, cx: &Context, store: &mut FragmentStore) -> Option<ToFanout> {
+    pub fn news(&mut self, cx: &mut Context, store: &mut FragmentStore) -> Option<ToFanout> {
         let size = [store.log_bytes() / cx.settings.limits.segment_bytes, store.segment_count() as u64];
         if self.measured.is_some_and(|(at, was)| was == size && cx.now - at < MEASURE_EVERY) {
             return None;
@@ -56,6 +56,9 @@ impl Meter {
         self.is_short = is_short(cx, free, store.log_bytes());
         // Otherwise up to half of each segment may go unused, and the hub would reckon with room that no record can have.
         store.set_packing(self.is_short);
+        if self.is_short {
+            store.make_room_for_keeper(cx);
+        }
         self.told.is_none_or(|told| told.abs_diff(free) > told / 16).then(|| {
             self.told = Some(free);
             ToFanout::Room { free, log: store.log_bytes() }

@@ -23,9 +23,17 @@ impl FragmentStore {
         cx.disk_space.free_bytes().saturating_add(self.segments.bytes() - in_use)
     }
 
-    /// How many more bytes it can store.
+    /// How many more bytes it can store. A keeper cannot write to this member's free segments.
     pub fn room_left(&self, cx: &Context) -> u64 {
-        cx.disk_space.free_bytes().saturating_add(self.segments.free_bytes())
+        let spare = if cx.store.is_some() { 0 } else { self.segments.free_bytes() };
+        cx.disk_space.free_bytes().saturating_add(spare)
+    }
+
+    /// For when room is short: gives the space of its free segments to its store, if it has one.
+    pub fn make_room_for_keeper(&mut self, cx: &mut Context) {
+        if cx.store.is_some() {
+            self.segments.remove_free(cx);
+        }
     }
 
     pub fn segment_count(&self) -> usize {

@@ -144,6 +144,12 @@ impl Segments {
         }
     }
 
+    pub fn remove_free(&mut self, cx: &mut Context) {
+        if !self.are_kept {
+            self.free().into_iter().for_each(|segment| self.remove(cx, segment));
+        }
+    }
+
     /// Removes one segment, if it is time and the log has not grown back into it. Returns when to call again.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
         if self.remove_at.take_if(|&mut at| at <= cx.now).is_some()
