@@ -6,6 +6,7 @@
 use crate::words::{count, nodes};
 use harbor_core::trouble::{Halt, Trouble, Wait};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Problem {
@@ -19,6 +20,19 @@ pub(crate) const KEEP_THE_DISK: &str =
 pub(crate) const SALVAGE: &str = "If those disks are gone for good, stop no node that still runs: first run \
                                   `harbor save-tables`, and then `harbor salvage`, as in the runbook";
 
+/// For a node that has written to a store, and does not find that there. `store` is the one that it was started with.
+pub(crate) fn describe_lack_of_store(store: Option<&Path>) -> String {
+    match store {
+        Some(store) => format!(
+            "the store {} lacks this node's log, so this disk counts as lost until it has caught up, or the store is put back",
+            store.display()
+        ),
+        None => "this node was started without the store that holds its log, so its disk counts as lost until it has \
+                 caught up, or its `store` is named again"
+            .into(),
+    }
+}
+
 /// What is wrong and what to do, in one line.
 pub(crate) fn describe(trouble: &Trouble) -> String {
     match explain(trouble, true) {
@@ -29,7 +43,8 @@ pub(crate) fn describe(trouble: &Trouble) -> String {
 
 /// `may_write_off` is false if the caller knows of more lost disks than the reporting node may.
 pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
-    let bring_back = || format!("Bring back the disks that the nodes last ran on. {SALVAGE}.");
+    let bring_back =
+        || format!("Bring back the disks that the nodes last ran on, with any stores. {SALVAGE}.");
     let (what, advice): (String, String) = match trouble {
         Trouble::Removed => (
             "this node is not a member of the cluster: it was removed".into(),

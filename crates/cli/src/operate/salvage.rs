@@ -9,6 +9,7 @@ use harbor_admin::backup;
 use harbor_admin::cluster::raise_file_limit;
 use harbor_admin::words::{self, count};
 use indicatif::HumanBytes;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -26,7 +27,7 @@ pub struct SaveTablesArgs {
 
 #[derive(clap::Args)]
 pub struct SalvageArgs {
-    /// The data directories of stopped nodes, or copies of them, and the files of `harbor save-tables`
+    /// The data directories of stopped nodes and their stores, or copies of them, and the files of `harbor save-tables`
     #[arg(required = true, value_name = "PATH")]
     sources: Vec<PathBuf>,
     /// The old cluster's file
@@ -91,12 +92,14 @@ pub fn save_tables(SaveTablesArgs { folder, dir }: SaveTablesArgs) -> Result<()>
 pub fn run(args: SalvageArgs) -> Result<()> {
     ensure!(!args.out.exists(), "{} exists, and is not replaced; choose another name", args.out.display());
     raise_file_limit();
-    let salvage = harbor::salvage(&Config::load(&args.config)?, &args.sources)?;
+    let config = Config::load(&args.config)?;
+    let salvage = harbor::salvage(&config, &args.sources)?;
     show(sources(&salvage))?;
-    show(format!("\n{}", verdict(&salvage).join("\n")))?;
+    let lines = Vec::from_iter(verdict(&salvage).into_iter().chain(missing_stores(&salvage, &config)));
+    show(format!("\n{}", lines.join("\n")))?;
     ensure!(
         salvage.is_complete() || args.accept_data_loss,
-        "nothing was written. Add any disk or file of tables that is left, or run it again with --accept-data-loss"
+        "nothing was written. Add any disk, store or file of tables that is left, or run it again with --accept-data-loss"
     );
     let contents = salvage.save(&args.out, args.accept_data_loss)?;
     show(format!(
@@ -111,6 +114,7 @@ fn sources(salvage: &Salvage) -> String {
         let note = match standing {
             SourcePosition { is_apart: true, .. } => "apart",
             SourcePosition { is_too_old: true, .. } => "too old to place",
+            SourcePosition { lacks_store: true, .. } => "lacks its store",
             SourcePosition { was_emptied: true, .. } => "was emptied",
             _ => "",
         };
@@ -121,11 +125,31 @@ fn sources(salvage: &Salvage) -> String {
     let disks = disks.map(|((path, node), standing)| row(path, node.to_string(), standing));
     let tables = salvage.table_files.iter().zip(&salvage.findings.tables);
     let tables = tables.map(|(path, standing)| row(path, String::new(), standing));
-    let empty = salvage
-        .empty
-        .iter()
-        .map(|path| [&path.display().to_string(), "", "", "none", "empty"].map(str::to_owned));
-    table(["SOURCE", ">NODE", ">VIEW", "EPOCHS", ""], disks.chain(tables).chain(empty))
+    let plain =
+        |path: &PathBuf, epochs, note| [&path.display().to_string(), "", "", epochs, note].map(str::to_owned);
+    let stores = salvage.stores.iter().map(|path| plain(path, "", "store"));
+    let empty = salvage.empty.iter().map(|path| plain(path, "none", "empty"));
+    table(["SOURCE", ">NODE", ">VIEW", "EPOCHS", ""], disks.chain(stores).chain(tables).chain(empty))
+}
+
+/// A line for each path that the cluster file names.
+fn missing_stores(salvage: &Salvage, config: &Config) -> impl Iterator<Item = String> {
+    let mut lacking = BTreeMap::<Option<&Path>, BTreeSet<NodeId>>::new();
+    let disks = salvage.directories.iter().zip(&salvage.findings.disks);
+    for (&(_, node), _) in disks.filter(|(_, position)| position.lacks_store) {
+        lacking
+            .entry(config.node(node).ok().and_then(|node| node.store.as_deref()))
+            .or_default()
+            .insert(node);
+    }
+    listed(lacking.into_iter().map(|(store, nodes)| {
+        format!(
+            "The log of {} is partly in a store that was not given, or no longer has it. Look for {} on that disk, and \
+             give it as a further source.",
+            words::nodes(nodes),
+            store.map_or("the directory that `store` once named".into(), |path| path.display().to_string())
+        )
+    }))
 }
 
 /// What the operator gets.

@@ -3,7 +3,7 @@
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_admin::monitor::{ClusterStatus, FeedSummary, Health, NodeRole, NodeStatus};
+use harbor_admin::monitor::{ClusterStatus, FeedSummary, Health, NodeRole, NodeStatus, StoreStatus};
 use harbor_admin::words::{self, count, thousands};
 use indicatif::{HumanBytes, HumanDuration};
 use std::collections::BTreeMap;
@@ -56,7 +56,17 @@ pub fn run(args: StatusArgs) -> Result<()> {
     if !everyone {
         show(format_args!(" and {} with no role (--nodes lists them)", status.nodes.len() - listed.len()))?;
     }
-    Ok(())
+    show_stores(&status.diagnosis.stores)
+}
+
+fn show_stores(stores: &[StoreStatus]) -> Result<()> {
+    let row = |store: &StoreStatus| {
+        [store.path.display().to_string(), store.up.to_string(), words::nodes(store.members.clone())]
+    };
+    if stores.is_empty() {
+        return Ok(());
+    }
+    show(format_args!("\n{}", table(["STORE", ">UP", "MEMBERS"], stores.iter().map(row))))
 }
 
 fn show_builds(status: &ClusterStatus) -> Result<()> {

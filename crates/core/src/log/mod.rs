@@ -374,7 +374,7 @@ impl Log {
         self.server.store().log_bytes()
     }
 
-    pub fn status(&self, now: Time) -> LogStatus {
+    pub fn status(&self, cx: &Context) -> LogStatus {
         let store = self.server.store();
         let tables = self.roles.as_ref().zip(self.writer());
         let (objects, object_bytes) =
@@ -384,7 +384,7 @@ impl Log {
             loading: self.is_loading(),
             watermark: self.watermark().max(store.progress().durable),
             feed: tables
-                .map(|(roles, _)| roles.scans.feed_status(now, self.own_shards()))
+                .map(|(roles, _)| roles.scans.feed_status(cx.now, self.own_shards()))
                 .unwrap_or_default(),
             k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
             earlier_members: self.server.earlier_members(),
@@ -392,6 +392,8 @@ impl Log {
             disk_bytes: store.disk_bytes(),
             scrubbed_bytes: store.scrubbed_bytes(),
             is_damaged: store.damaged().is_some(),
+            store: cx.store,
+            lacks_store: store.lacks_store(),
             damaged_batches: store.damaged_batches(),
             objects,
             object_bytes,

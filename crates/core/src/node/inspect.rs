@@ -79,7 +79,7 @@ impl Node {
 
     pub fn status(&self) -> Status {
         let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
-        let log = self.log.status(self.client.cx.now);
+        let log = self.log.status(&self.client.cx);
         Status {
             id: self.client.cx.me,
             serving: self.is_serving(),

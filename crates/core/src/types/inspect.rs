@@ -172,6 +172,12 @@ pub struct LogStatus {
     /// Damage was found, perhaps before the start, and the node has not caught up since.
     #[serde(default)]
     pub is_damaged: bool,
+    /// The store that it was started with.
+    #[serde(default)]
+    pub store: Option<crate::types::disk::StoreId>,
+    /// That is part of the damage: it has written to a store, which is missing or has less than that.
+    #[serde(default)]
+    pub lacks_store: bool,
     /// What it holds as a home.
     pub objects: u64,
     pub object_bytes: u64,

@@ -34,6 +34,8 @@ pub struct Salvage {
     pub findings: Findings,
     /// The data directories, each with its node, as [`Findings::disks`] has them.
     pub directories: Vec<(PathBuf, NodeId)>,
+    /// The stores.
+    pub stores: Vec<PathBuf>,
     /// The files of tables, as [`Findings::tables`] has them.
     pub table_files: Vec<PathBuf>,
     /// The directories that held nothing.
@@ -74,9 +76,9 @@ pub struct Unplaced {
 
 /// Reads what is left of a cluster that cannot start, to make a [backup](crate::backup) for a new one.
 ///
-/// `config` is the old cluster's. Each source is the data directory of a stopped node, a copy of one, or a file from
-/// [`Admin::save_tables`](crate::Admin::save_tables). They are locked meanwhile, and only read. All the data is held in
-/// memory.
+/// `config` is the old cluster's. Each source is the data directory of a stopped node, a [store](crate::NodeConfig::store),
+/// a copy of either, or a file from [`Admin::save_tables`](crate::Admin::save_tables). The data directories are locked
+/// meanwhile, and all are only read. All the data is held in memory.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();
@@ -103,7 +105,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         stores: Vec::new(),
         tables: Vec::new(),
     };
-    let mut stores = Vec::new();
+    let (mut stores, mut store_files) = (Vec::new(), Vec::new());
     let (mut remnants, mut directories, mut table_files, mut empty) = (vec![], vec![], vec![], vec![]);
     let mut seen = BTreeSet::new();
     for source in sources {
@@ -116,7 +118,8 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
             table_files.push(path);
         } else if let Some(files) = Store::look(&path, config)? {
             wreck.stores.push(files.iter().map(|&(file, _)| file).collect());
-            stores.push(BTreeMap::from_iter(files));
+            store_files.push(BTreeMap::from_iter(files));
+            stores.push(path);
         } else if let Some(remnant) = Remnant::open(&path, config)? {
             wreck.disks.push((remnant.node, remnant.files.clone()));
             directories.push((path, remnant.node));
@@ -133,7 +136,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     };
     let salvaged = wreck.salvage_and_watch(&mut watch, |source, file| match file {
         File::Kept(file) => {
-            let path = &stores[source][&file];
+            let path = &store_files[source][&file];
             let advice = "copy what can be read, or leave it out";
             std::fs::read(path).map_err(|error| format!("cannot read {}: {error}; {advice}", path.display()))
         }
@@ -168,6 +171,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     Ok(Salvage {
         findings,
         directories,
+        stores,
         table_files,
         empty,
         damaged_collections: damaged,

@@ -159,7 +159,16 @@ fn storage(page: &mut MetricsPage, harbor: &Harbor, status: &Status) {
     }
     page.gauge("log_watermark", "The last epoch known here to be durable.", log.watermark.0);
     page.gauge("log_k", "How many fragments rebuild a block. At 1, every node stores everything.", log.k);
-    page.gauge("log_disk_bytes", "The size of this node's fragments on disk.", log.disk_bytes);
+    page.gauge(
+        "log_disk_bytes",
+        "The size of this node's fragments on disk, with its share of its store.",
+        log.disk_bytes,
+    );
+    page.gauge(
+        "log_lacks_store",
+        "1 if its store is missing or has lost this node's log, until the node has caught up.",
+        u8::from(log.lacks_store),
+    );
     page.counter(
         "log_scrubbed_bytes_total",
         "Bytes of the log read back to look for damage.",

@@ -104,7 +104,10 @@ impl Runtime {
         let status = self.status();
         let trouble = status.views.trouble.or(status.log.trouble).as_ref().map(troubles::describe);
         let refusal = self.refusal().filter(|_| !status.serving);
-        refusal.into_iter().chain(trouble).reduce(|refusal, rest| format!("{refusal}; {rest}"))
+        let store = self.config.node(status.id).ok().and_then(|node| node.store.as_deref());
+        let lack =
+            (status.log.lacks_store && !status.serving).then(|| troubles::describe_lack_of_store(store));
+        refusal.into_iter().chain(lack).chain(trouble).reduce(|refusal, rest| format!("{refusal}; {rest}"))
     }
 
     /// Why this node and a peer last refused each other, if they have.

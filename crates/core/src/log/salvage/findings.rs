@@ -30,6 +30,8 @@ pub struct SourcePosition {
     pub epochs: Option<(u64, u64)>,
     /// It was emptied, and had not caught up since. Or it has lost its record of the cluster.
     pub was_emptied: bool,
+    /// Some of its log is in a store, which was not given, or no longer has that.
+    pub lacks_store: bool,
     /// It may hold writes of another history: see [`Doubt::OtherBranch`].
     pub is_apart: bool,
     /// The history does not reach back far enough to show whether it is apart.

@@ -107,7 +107,14 @@ impl<'a> Merger<'a> {
             self.progress.durable = self.progress.durable.max(through);
         }
         let is_too_old = !is_apart && self.chosen.is_too_old(seen);
-        SourcePosition { view: theirs.tag().view.0, epochs, was_emptied: false, is_apart, is_too_old }
+        SourcePosition {
+            view: theirs.tag().view.0,
+            epochs,
+            was_emptied: false,
+            lacks_store: false,
+            is_apart,
+            is_too_old,
+        }
     }
 
     /// `extents` are those of the [`Survey`](super::survey::Survey).

@@ -122,6 +122,9 @@ impl<'a> Survey<'a> {
             view: progress.view.0,
             epochs: held.first().zip(held.last()).map(|(first, last)| (first.0, last.0)),
             was_emptied: !has_log || !is_apart && coverage != Some(Coverage::Complete),
+            lacks_store: self.lacks_store(bookmarks)
+                || coverage != Some(Coverage::Complete)
+                    && bookmarks.iter().any(|it| it.newest.is_some() && self.stores.of(it.tenure).is_none()),
             is_apart,
             is_too_old: !is_apart && self.chosen.is_too_old(progress),
         })

@@ -122,6 +122,10 @@ impl StoreReader {
         harmed.map(|it| it.bookmark.tenure.view).max().map(|view| LogPosition { view, epoch: ENDLESS })
     }
 
+    pub fn lacks_store(&self) -> bool {
+        self.followed.iter().any(|it| it.harm == Some(Harm::StoreLacks))
+    }
+
     /// Brings the directory's copy up to date.
     pub fn save(&mut self, saved: &mut Bookmarks) {
         if !self.followed.iter().map(|it| &it.bookmark).eq(&saved.all) {

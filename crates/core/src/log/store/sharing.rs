@@ -81,6 +81,10 @@ impl FragmentStore {
         self.sharing.reader.as_ref().is_some_and(StoreReader::is_busy) || !self.marks.has_synced_bookmarks()
     }
 
+    pub fn lacks_store(&self) -> bool {
+        self.sharing.reader.as_ref().is_some_and(StoreReader::lacks_store)
+    }
+
     pub fn has_suspects(&self) -> bool {
         !(self.sharing.suspects.is_empty() && self.sharing.judged.is_empty())
     }

@@ -1,10 +1,12 @@
 //! In plain words: what is wrong, how much more the cluster can take, and what to do.
 
 use super::disks::{Disks, Outlook};
+use super::stores::{StoreStatus, Stores};
 use super::{ClusterPoll, NodeStatus, Problem, State, growth};
 use crate::http::words::{self, count};
 use crate::troubles;
 use crate::{Config, NodeId};
+use harbor_core::inspect::LogStatus;
 use harbor_core::trouble::Trouble;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,6 +23,11 @@ pub struct Diagnosis {
     pub summary: String,
     /// How many more nodes may fail, disks and all, while the rest keep serving.
     pub can_lose: usize,
+    /// How many stores may be lost instead, whichever they are.
+    #[serde(default)]
+    pub can_lose_stores: usize,
+    #[serde(default)]
+    pub stores: Vec<StoreStatus>,
     /// Some of the log is still coded for earlier members.
     #[serde(default)]
     pub recoding: bool,
@@ -66,10 +73,11 @@ impl Diagnosis {
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
         let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
         let recoding = is_recoding(poll, nodes);
-        let disks = Disks::of(poll, nodes, serving);
+        let (disks, stores) = (Disks::of(poll, nodes, serving), Stores::of(poll, config, nodes));
 
         let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
         problems.extend(disks.problem());
+        problems.extend(stores.problems(serving));
         problems.extend(half_restored.then(unfinished_restore));
         problems.extend(poll.reports.values().any(|report| report.knows_of_bad_objects).then(bad_objects));
         problems.extend(quoted_troubles(poll, nodes, disks.outlook));
@@ -85,14 +93,27 @@ impl Diagnosis {
 
         let (health, summary) = match serving {
             true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
-            true => counts.describe_service(can_lose),
+            true => {
+                let (health, summary) = counts.describe_service(can_lose);
+                (health, stores.margin(can_lose).into_iter().fold(summary, |first, next| first + " " + &next))
+            }
             false if poll.reports.is_empty() => (Health::Unavailable, "Not serving: no node answers.".into()),
             // With such a majority, only a node that has just committed says that it serves.
             false if in_doubt && nodes.iter().any(|node| node.serving) => (Health::Degraded, HINGES.into()),
             false if in_doubt => (Health::Unavailable, IN_DOUBT.into()),
             false => (Health::Unavailable, counts.describe_outage()),
         };
-        Diagnosis { health, summary, can_lose, recoding, half_restored, can_empty: disks.spare(), problems }
+        Diagnosis {
+            health,
+            summary,
+            can_lose,
+            can_lose_stores: if serving { stores.can_lose(can_lose) } else { 0 },
+            stores: stores.all,
+            recoding,
+            half_restored,
+            can_empty: disks.spare(),
+            problems,
+        }
     }
 }
 
@@ -176,10 +197,8 @@ fn unfinished_restore() -> Problem {
 }
 
 fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
-    let damaged = poll
-        .reports
-        .iter()
-        .filter(|(_, report)| report.status.log.damaged_batches > 0 || report.status.log.is_damaged);
+    let is_damaged = |log: &LogStatus| log.damaged_batches > 0 || log.is_damaged && !log.lacks_store;
+    let damaged = poll.reports.iter().filter(|(_, report)| is_damaged(&report.status.log));
     let ids = Vec::from_iter(damaged.map(|(&id, _)| id));
     (!ids.is_empty()).then(|| Problem {
         what: format!("Found damage on disk: {}.", words::nodes(ids)),

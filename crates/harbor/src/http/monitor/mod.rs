@@ -11,6 +11,7 @@ mod poll;
 mod report;
 mod sampler;
 mod status;
+mod stores;
 #[cfg(test)]
 mod tests;
 mod why;
@@ -24,4 +25,5 @@ pub use report::{NodeReport, Slow};
 pub(crate) use sampler::Sampler;
 pub use sampler::{Overview, Sample};
 pub use status::{ClusterStatus, FeedSummary};
+pub use stores::StoreStatus;
 pub use why::{Waiting, Whereabouts, Why};

@@ -44,6 +44,9 @@ pub struct NodeStatus {
     pub guest: Option<String>,
     pub metrics: Option<String>,
     pub data_dir: Option<PathBuf>,
+    /// As it says itself; or if it does not answer, as our file does.
+    #[serde(default)]
+    pub store: Option<PathBuf>,
     pub objects_held: usize,
     /// Those that have a seat at it.
     pub guests: usize,
@@ -236,6 +239,7 @@ impl ClusterPoll {
                 guest: file.and_then(|file| file.guest.clone()),
                 metrics: file.and_then(|file| file.metrics.clone()),
                 data_dir: file.map(|file| file.data_dir.clone()),
+                store: report.map(|report| &report.store).or(file.map(|file| &file.store)).cloned().flatten(),
                 objects_held: report.map_or(0, |report| report.status.objects_held),
                 guests: report.map_or(0, |report| report.status.guests),
                 hub: None,

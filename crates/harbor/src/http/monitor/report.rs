@@ -4,6 +4,7 @@ use crate::http::words::{self, in_ms};
 use crate::inspect::{Second, SlowTransaction};
 use crate::{Format, Harbor, NodeId};
 use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// How long a slow transaction counts as recent.
@@ -27,6 +28,9 @@ pub struct NodeReport {
     pub is_guest: bool,
     #[serde(default)]
     pub knows_of_bad_objects: bool,
+    /// As its own cluster file names it.
+    #[serde(default)]
+    pub store: Option<PathBuf>,
 }
 
 impl NodeReport {
@@ -47,6 +51,7 @@ impl NodeReport {
             restore_is_unfinished,
             is_guest: harbor.node().guest.is_some(),
             knows_of_bad_objects: harbor.knows_of_bad_objects(),
+            store: harbor.config().node(harbor.id()).ok().and_then(|node| node.store.clone()),
             refusal: harbor.internal().refusal(),
             seconds: harbor.inspect().last_seconds(seconds),
             slowest_lately: recent.max_by_key(|slow| slow.total).map(|slow| Slow::new(harbor.id(), slow)),

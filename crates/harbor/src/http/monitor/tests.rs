@@ -92,6 +92,7 @@ fn diagnose_after(nodes: &[Node], is_led: bool, adjust: impl Fn(&mut Status)) ->
             seconds: Vec::new(),
             slowest_lately: None,
             is_guest: false,
+            store: None,
         };
         poll.reports.insert(id, report);
     }
