@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use harbor::Scheduler;
+use harbor_admin::cluster::StoreFlags;
 use harbor_workload::{AccessKind, Workload};
 use serde::de::{Deserialize, IntoDeserializer, value};
 use std::collections::BTreeMap;
@@ -55,6 +56,8 @@ pub struct SettingFlags {
     /// Members return every object to their hub
     #[arg(long)]
     pub no_cache: bool,
+    #[command(flatten)]
+    pub stores: StoreFlags,
     /// The least time between two packets on a busy link
     #[arg(long, value_name = "MICROSECONDS")]
     pub link_interval_us: Option<u64>,
@@ -83,6 +86,18 @@ impl WorkloadFlags {
     }
 }
 
+impl SettingFlags {
+    /// `None` leaves it to how many nodes share a machine.
+    pub fn stores_for(&self, workload: &Workload) -> Result<Option<bool>> {
+        let is_needed = workload.loses_stores();
+        ensure!(
+            !is_needed || self.stores.wanted() != Some(false),
+            "this file has `wipe-store`, so leave out --no-stores"
+        );
+        Ok(self.stores.wanted().or(is_needed.then_some(true)))
+    }
+}
+
 /// For the report. It gives the nodes and the duration anyway.
 pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String, String> {
     fn text(value: Option<impl std::fmt::Debug>) -> Option<String> {
@@ -99,6 +114,7 @@ pub fn overrides(size: &WorkloadFlags, tuning: &SettingFlags) -> BTreeMap<String
         ("prefer_roles", text(Some(&tuning.prefer_roles).filter(|ids| !ids.is_empty()))),
         ("handoff", text(tuning.no_handoff.then_some(false))),
         ("cache", text(tuning.no_cache.then_some(false))),
+        ("stores", text(tuning.stores.wanted())),
         ("link_interval_us", text(tuning.link_interval_us)),
         ("epoch_interval_us", text(tuning.epoch_interval_us)),
     ];

@@ -123,6 +123,7 @@ pub fn run(args: SimArgs) -> anyhow::Result<()> {
 fn run_file(args: &SimArgs, workload: &Workload) -> anyhow::Result<()> {
     let servers = args.servers.map_or(workload.nodes, usize::from);
     ensure!(servers <= workload.nodes, "--servers is more than the workload's {} nodes", workload.nodes);
+    args.tuning.stores_for(workload)?;
     let bars = MultiProgress::new();
     let simulate = |seed: u64| {
         let setup = args.on_machines(experiment::setup_for(workload, seed)).with_servers(servers);
@@ -215,6 +216,7 @@ impl SimArgs {
     fn adjust(&self, setup: &mut Setup) {
         let (tuning, settings) = (&self.tuning, &mut setup.settings);
         setup.trace |= self.trace;
+        setup.stores = tuning.stores.wanted().unwrap_or(setup.stores);
         setup.prefer_roles.extend(tuning.prefer_roles.iter().copied().map(harbor::NodeId));
         settings.scheduler = tuning.scheduler.unwrap_or(settings.scheduler);
         settings.cell_size = tuning.cell_size.map(usize::from).or(settings.cell_size);

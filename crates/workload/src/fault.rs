@@ -35,6 +35,9 @@ pub enum Action {
     Wipe,
     /// Kill, and put back the disk as it was at second 0.
     Rewind,
+    /// Kill all members of the targets' stores, and erase those stores. The data directories stay.
+    #[serde(rename = "wipe-store")]
+    WipeStore,
     /// Asked to end, a node first finishes its open transactions and hands over its roles.
     Stop,
     Pause,
@@ -44,10 +47,11 @@ pub enum Action {
 }
 
 impl Action {
-    const ALL: [Action; 7] = [
+    const ALL: [Action; 8] = [
         Action::Kill,
         Action::Wipe,
         Action::Rewind,
+        Action::WipeStore,
         Action::Stop,
         Action::Pause,
         Action::Isolate,
@@ -59,6 +63,7 @@ impl Action {
             Action::Kill => "kill",
             Action::Wipe => "wipe",
             Action::Rewind => "rewind",
+            Action::WipeStore => "wipe-store",
             Action::Stop => "stop",
             Action::Pause => "pause",
             Action::Isolate => "isolate",
@@ -68,7 +73,7 @@ impl Action {
 
     /// Whether the process ends, be it gracefully.
     pub fn kills(self) -> bool {
-        matches!(self, Action::Kill | Action::Wipe | Action::Rewind | Action::Stop)
+        matches!(self, Action::Kill | Action::Wipe | Action::Rewind | Action::WipeStore | Action::Stop)
     }
 }
 

@@ -92,6 +92,7 @@ fn errors_name_the_key() {
         ("always = [0]", "always = [1000]", "`stream[0].always`"),
         ("\"discovered\"", "\"guessed\"", "access"),
         ("share = 0.4", "share = -0.4", "`stream[0].pick[0].share`"),
+        ("\"slow\"\ndelay_ms = 30", "\"wipe-store\"", "`fault[0].target`"),
         ("[0, 500]", "[0, 1001]", "`stream[0].pick[0].range`"),
         ("[0, 500]", "[0, 11]", "`stream[0].pick[0].affinity`"),
         ("zipf = 1.2", "zipf = -1", "`stream[0].pick[0].zipf`"),

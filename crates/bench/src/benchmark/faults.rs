@@ -192,7 +192,7 @@ impl Faults {
         let mut nodes = injected.nodes.clone();
         // A node stays dead, or paused, for as long as any fault wants it so.
         let (verb, still_held) = match fault.action {
-            Action::Kill | Action::Wipe | Action::Rewind | Action::Stop => {
+            Action::Kill | Action::Wipe | Action::Rewind | Action::WipeStore | Action::Stop => {
                 ("restart", self.under(Action::kills))
             }
             Action::Pause => ("resume", self.under(|action| action == Action::Pause)),

@@ -90,6 +90,8 @@ pub struct Plan {
     pub prefer_roles: Vec<harbor::NodeId>,
     /// `None` if every node is a member.
     pub servers: Option<usize>,
+    /// Whether each rack has a store. By default, it has on a crowded machine.
+    pub stores: Option<bool>,
     pub tls: bool,
     pub inject_delay: bool,
     /// Empty on one machine.
@@ -108,6 +110,7 @@ impl Plan {
             seed: seed.unwrap_or_else(|| fastrand::u64(1..1_000_000_000)),
             prefer_roles: Vec::new(),
             servers: None,
+            stores: None,
             tls: false,
             inject_delay: true,
             hosts: Vec::new(),
@@ -178,6 +181,7 @@ impl BenchArgs {
             settings: self.settings(&plan.workload)?,
             prefer_roles: self.tuning.prefer_roles.iter().copied().map(harbor::NodeId).collect(),
             servers,
+            stores: self.tuning.stores_for(&plan.workload)?,
             tls: self.tls,
             inject_delay: !no_delay,
             hosts: hosts.clone(),

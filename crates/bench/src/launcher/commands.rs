@@ -62,8 +62,8 @@ pub struct Up {
 pub struct FaultArgs {
     #[command(flatten)]
     dir: Dir,
-    /// kill, wipe, rewind (to the disk of the cluster's first second), stop, pause, isolate or slow;
-    /// or heal, which ends the last three
+    /// kill, wipe, rewind (to the disk of the cluster's first second), wipe-store (which kills all its members),
+    /// stop, pause, isolate or slow; or heal, which ends the last three
     action: String,
     /// nodes:A-B (B left out), rack:N, site:N, random:COUNT, minority, all, holder:OBJECT, busiest:COUNT
     /// or role:NAME
@@ -227,6 +227,7 @@ fn fault(args: FaultArgs) -> Result<()> {
     let target = args.target.context("say which nodes, such as nodes:0-2 or role:hub")?;
     let seed = args.seed.unwrap_or_else(|| fastrand::u64(..));
     let nodes = cluster.resolve(&target, seed)?;
+    let nodes = if action == Action::WipeStore { cluster.with_sharers(&nodes)? } else { nodes };
     cluster.check_launched(&nodes)?;
     if let Some(from) = args.from {
         ensure!(action == Action::Isolate, "only `isolate` takes --from");

@@ -4,13 +4,14 @@ use super::LocalCluster;
 use anyhow::{Context, Result, ensure};
 use harbor::NodeId;
 use harbor_admin::words;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 impl LocalCluster {
-    /// Kills the nodes, and erases their disks.
+    /// Kills the nodes, and erases their data directories.
     pub fn wipe(&self, nodes: &[NodeId]) -> Result<()> {
         let _lock = self.lock()?;
         self.vacate(nodes)?;
@@ -18,6 +19,24 @@ impl LocalCluster {
             erase(self.data_dir(node)?).with_context(|| format!("cannot erase the disk of node {node}"))?;
         }
         Ok(())
+    }
+
+    /// Kills the nodes, and erases their stores. They must be [all](LocalCluster::with_sharers) of those stores' members.
+    pub fn wipe_stores(&self, nodes: &[NodeId]) -> Result<()> {
+        let _lock = self.lock()?;
+        self.vacate(nodes)?;
+        for store in self.among_local(nodes).into_iter().filter_map(|node| self.store(node)) {
+            erase(store).with_context(|| format!("cannot erase {}", store.display()))?;
+        }
+        Ok(())
+    }
+
+    /// These nodes, and all that share a store with one of them on this machine.
+    pub(super) fn with_sharers(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
+        let store_of = |&node: &NodeId| self.store(node).with_context(|| format!("node {node} has no store"));
+        let stores = nodes.iter().map(store_of).collect::<Result<BTreeSet<_>>>()?;
+        let shares = |node: &NodeId| self.store(*node).is_some_and(|store| stores.contains(store));
+        Ok(self.local.iter().copied().filter(shares).collect())
     }
 
     /// Copies the nodes' disks for [`LocalCluster::rewind`]. They keep running, so a copy may be torn as well as

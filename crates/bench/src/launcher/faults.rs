@@ -26,6 +26,7 @@ impl LocalCluster {
             Action::Kill => self.kill(nodes),
             Action::Wipe => self.wipe(nodes),
             Action::Rewind => self.rewind(nodes),
+            Action::WipeStore => self.wipe_stores(nodes),
             Action::Stop => {
                 self.stop(nodes);
                 Ok(())
@@ -50,7 +51,7 @@ impl LocalCluster {
     /// Ends the fault that [`LocalCluster::apply_fault`] began with the same arguments, and no other.
     pub fn undo(&self, action: Action, nodes: &[NodeId], delay: Duration) -> Result<()> {
         match action {
-            Action::Kill | Action::Wipe | Action::Rewind => self.start(nodes),
+            Action::Kill | Action::Wipe | Action::Rewind | Action::WipeStore => self.start(nodes),
             Action::Stop => self.await_stop(nodes).and_then(|()| self.start(nodes)),
             Action::Pause => {
                 self.resume(nodes);

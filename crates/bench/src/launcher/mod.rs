@@ -109,6 +109,10 @@ impl LocalCluster {
         Ok(&self.config().node(node)?.data_dir)
     }
 
+    pub fn store(&self, node: NodeId) -> Option<&Path> {
+        self.config().node(node).ok()?.store.as_deref()
+    }
+
     pub fn log_file(&self, node: NodeId) -> PathBuf {
         self.dir().join(format!("logs/node-{node}.log"))
     }

@@ -175,6 +175,11 @@ impl Workload {
         }
     }
 
+    /// If so, its nodes have stores, however few they are.
+    pub fn loses_stores(&self) -> bool {
+        self.faults.iter().any(|fault| fault.action == crate::Action::WipeStore)
+    }
+
     /// Cuts every range short at that many objects. Call [`Workload::validate`] afterwards.
     pub fn set_objects(&mut self, objects: u32) {
         self.objects = objects;

@@ -181,6 +181,12 @@ impl Workload {
             "must be given with \"slow\", and only then",
         )?;
         table.between("delay_ms", fault.delay_ms, 0.0, 600e3)?;
+        let is_whole_racks = matches!(fault.target, Target::Rack(_) | Target::Site(_) | Target::All);
+        table.require(
+            is_whole_racks || fault.action != Action::WipeStore,
+            "target",
+            "must be rack:N, site:N or all with \"wipe-store\", since a store is for a whole rack",
+        )?;
         let object_exists = !matches!(fault.target, Target::Holder(object) if object >= self.objects);
         let rule =
             format!("is \"{}\", which this cluster of {} nodes does not have", fault.target, self.nodes);

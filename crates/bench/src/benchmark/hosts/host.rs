@@ -223,6 +223,7 @@ fn configure(config: &mut Config, plan: &Plan, dir: &Path, certificates: &Certif
             .extend(config.nodes.iter().map(|node| node.id).filter(|id| !servers.include(id.0.into())));
         config.settings.cell_size = config.settings.cell_size.or(servers.cell_size());
     }
+    plan.stores.into_iter().for_each(|wanted| config.use_stores(wanted));
     config.prefer_roles_on(&plan.prefer_roles)?;
     let (Rtt { rack, site, wide }, jitter) = (plan.workload.network.rtt_ms, plan.workload.network.jitter);
     let delayed = plan.inject_delay && rack + site + wide > 0.0;

@@ -79,10 +79,21 @@ impl Meter {
         }
     }
 
+    /// The members of a store each have an equal share of it.
     fn note_sizes(&self, nodes: &[NodeId], at: Micros) {
+        let store_of =
+            |node| self.cluster.store(node).filter(|_| !self.cluster.config().test_guests.contains(&node));
+        let mut shares = BTreeMap::<&Path, u64>::new();
+        nodes
+            .iter()
+            .filter_map(|&node| store_of(node))
+            .for_each(|store| *shares.entry(store).or_default() += 1);
+        shares.iter_mut().for_each(|(store, members)| *members = disk_bytes(store) / *members);
         for &node in nodes {
             let Some(rss_bytes) = self.cluster.pid(node).and_then(resident_bytes) else { continue };
-            let size = Size { at, rss_bytes, disk_bytes: self.cluster.data_dir(node).map_or(0, disk_bytes) };
+            let own = self.cluster.data_dir(node).map_or(0, disk_bytes);
+            let size =
+                Size { at, rss_bytes, disk_bytes: own + store_of(node).map_or(0, |store| shares[store]) };
             self.usage.lock().expect("no holder panics").entry(node).or_default().sizes.push(size);
         }
     }
