@@ -680,6 +680,8 @@ That reader made two changes that nobody else has read. The salvage's random tes
 | `health.rs`, `slow_holders.rs`, `branches.rs`, `log.rs` | They name stores, and slow down packs where they slowed flushes | As strict |
 | The count of copies, after each random run | It notes what is durable, has each member follow its store, and then counts | As strict. It demands as many members for those epochs |
 
+The audit's `interrupted-change` sent SIGCONT to the commands that it ran again, though it had not frozen them. A command takes that for a suspension, which [ends the operator's word](bugs/1550-word-outlasts-its-command-briefly.md), and so fails. Only a frozen one now gets that signal. The faults and the verdict are the same, and nobody else has read that change.
+
 ## A third reader on the salvage's tests, the role of a flush, and stores
 | Test | Verdict |
 |---|---|

@@ -12,21 +12,26 @@ const STEP: Duration = Duration::from_millis(3);
 /// Some minutes of running.
 const MOST_STEPS: u32 = 40_000;
 
-pub struct Process(Child);
+pub struct Process {
+    child: Child,
+    is_frozen: bool,
+}
 
 impl Process {
     pub fn spawn(command: &mut Command) -> Result<Self> {
-        command.spawn().map(Process).with_context(|| format!("cannot run {command:?}"))
+        let child = command.spawn().with_context(|| format!("cannot run {command:?}"))?;
+        Ok(Process { child, is_frozen: false })
     }
 
     pub fn has_ended(&mut self) -> Result<bool> {
-        Ok(self.0.try_wait()?.is_some())
+        Ok(self.child.try_wait()?.is_some())
     }
 
     /// Unless it has ended.
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         if !self.has_ended()? {
-            kill_process(Pid::from_child(&self.0), signal)?;
+            kill_process(Pid::from_child(&self.child), signal)?;
+            self.is_frozen = signal == Signal::STOP;
         }
         Ok(())
     }
@@ -53,7 +58,7 @@ impl Process {
     pub fn wait(&mut self, limit: Duration) -> Result<ExitStatus> {
         let began = Instant::now();
         loop {
-            match self.0.try_wait()? {
+            match self.child.try_wait()? {
                 Some(status) => return Ok(status),
                 None => ensure!(began.elapsed() < limit, "a process has not ended in {limit:?}"),
             }
@@ -63,9 +68,12 @@ impl Process {
 
     /// Lets a command run to its end. The inner error is what it said, if it failed.
     pub fn finish(mut self, limit: Duration) -> Result<Result<(), String>> {
-        self.signal(Signal::CONT)?;
+        // A command takes this signal to mean that it was suspended, which ends the operator's word.
+        if self.is_frozen {
+            self.signal(Signal::CONT)?;
+        }
         let status = self.wait(limit)?;
-        let said = io::read_to_string(self.0.stderr.take().context("it is no command")?)?;
+        let said = io::read_to_string(self.child.stderr.take().context("it is no command")?)?;
         Ok(if status.success() { Ok(()) } else { Err(said) })
     }
 }
@@ -73,6 +81,6 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         // It may have ended already.
-        let _ = (self.0.kill(), self.0.wait());
+        let _ = (self.child.kill(), self.child.wait());
     }
 }
