@@ -69,6 +69,7 @@ pub struct Node {
     pub guest: Option<String>,
     pub metrics: String,
     pub data_dir: PathBuf,
+    pub store: Option<PathBuf>,
 }
 
 impl Node {

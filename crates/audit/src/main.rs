@@ -41,7 +41,7 @@ struct Local {
     /// Give busy cells a tick of this length, as on a crowded machine. It takes some 5 clients for each node
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     tick_ms: Option<u16>,
-    /// Give the nodes of each rack a store, as on a crowded machine
+    /// Give the nodes of each rack a store, as on a crowded machine. The default episodes then end with `lost-stores`
     #[arg(long)]
     stores: bool,
     /// So many members to a hub. With few, a small cluster has several cells
@@ -119,10 +119,18 @@ impl Local {
             episodes.retain(|episode| {
                 !partial.contains(episode)
                     && !episode.is_hard()
-                    && ![Episode::Crawl, Episode::StandIn, Episode::Lull, Episode::Rolling].contains(episode)
+                    && ![
+                        Episode::Crawl,
+                        Episode::StandIn,
+                        Episode::Lull,
+                        Episode::Rolling,
+                        Episode::LostStores,
+                    ]
+                    .contains(episode)
             });
             fastrand::Rng::with_seed(seed).shuffle(&mut episodes);
             episodes.extend(partial);
+            episodes.extend([Episode::LostStores; 6].iter().filter(|_| self.stores));
         }
         let mut programs = self.guest_programs.clone();
         if programs.is_empty() {

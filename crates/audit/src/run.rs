@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use crate::check::{Promise, Violation, check, longest_wait, longest_waking, most_conflicts};
@@ -52,10 +52,12 @@ pub struct Verdict {
 
 /// Starts a local cluster, and plays the plan's episodes against it under load.
 pub fn audit(plan: &Plan) -> Result<Verdict> {
+    ensure!(plan.stores || !plan.episodes.contains(&Episode::LostStores), "`lost-stores` needs --stores");
     fs::create_dir(&plan.dir).with_context(|| format!("cannot make {}", plan.dir.display()))?;
     let mut rng = Rng::with_seed(plan.seed);
     let shim = plan.episodes.iter().any(|episode| episode.needs_shim()).then(|| Shim::build(&plan.dir));
-    let sites = if rng.bool() { 3 } else { 1 };
+    // One store for all could never be lost.
+    let sites = if rng.bool() || plan.episodes.contains(&Episode::LostStores) { 3 } else { 1 };
     let layout =
         format!("--nodes {} --sites {sites} --{}stores", plan.nodes, if plan.stores { "" } else { "no-" });
     let cluster = Cluster::up(&plan.program, &plan.dir, &layout, shim.transpose()?)?;

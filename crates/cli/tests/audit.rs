@@ -76,6 +76,18 @@ fn five_nodes_keep_every_promise_while_keepers_write_for_them() {
     );
 }
 
+#[test]
+fn seven_nodes_keep_every_promise_when_a_minoritys_stores_are_lost() {
+    let clients = Clients { mixed: 8, ..Clients::default() };
+    run_crowded(
+        7,
+        clients,
+        None,
+        true,
+        &[LostStores, Minority, LostStores, LostStores, Membership, LostStores],
+    );
+}
+
 fn run(nodes: usize, episodes: &[Episode]) {
     run_with(nodes, Clients::default(), episodes);
 }

@@ -1,4 +1,4 @@
-//! What may happen to a data directory while its node is down.
+//! What may happen to a data directory or a store while its nodes are down.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -18,7 +18,8 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     unless_missing(fs::read_dir(from).and_then(|mut files| {
         files.try_for_each(|file| {
             let file = file?;
-            unless_missing(fs::copy(file.path(), to.join(file.file_name())).map(drop))
+            let (from, to) = (file.path(), to.join(file.file_name()));
+            if from.is_dir() { copy(&from, &to) } else { unless_missing(fs::copy(from, to).map(drop)) }
         })
     }))
 }

@@ -51,6 +51,8 @@ pub enum Episode {
     Lull,
     /// Up to five nodes in turn are asked to stop, and started again, as in an upgrade. Only if asked for.
     Rolling,
+    /// Whole stores are erased, put back or damaged, whose members are a minority. Only with `--stores`.
+    LostStores,
     /// The disks of a minority hang, while a hub dies. This one and all below are the hard ones.
     HungDisks,
     /// The disks of a minority hang for a moment, several times.
@@ -112,6 +114,7 @@ impl FaultInjector<'_> {
             Episode::StandIn => self.stand_in(),
             Episode::Lull => self.lull(),
             Episode::Rolling => self.rolling(),
+            Episode::LostStores => self.lost_stores(),
             Episode::HungDisks => self.hung_disks(),
             Episode::StallingDisks => self.stalling_disks(),
             Episode::AllDisksHung => self.all_disks_hung(),

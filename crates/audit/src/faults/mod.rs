@@ -1,13 +1,14 @@
 //! Harms the cluster, an episode at a time, and insists that it recovers from each.
 //!
 //! The budget is the first promise's: between two moments at which `harbor status` shows every node up, the
-//! disks of at most the largest minority are harmed. Anything else may happen to any number of nodes.
+//! disks of at most the largest minority are harmed. A store counts for all its members. Anything else may happen to any number of nodes.
 
 mod disk;
 mod episodes;
 mod hardware;
 mod operators;
 mod stand_in;
+mod stores;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -153,7 +154,7 @@ impl<'a> FaultInjector<'a> {
                 disk::copy(&node.data_dir, &copy)?;
             }
         }
-        Ok(())
+        self.copy_some_stores()
     }
 
     /// Ends pauses, partitions, delays, and the troubles of disks.
