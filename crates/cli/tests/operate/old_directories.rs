@@ -1,5 +1,6 @@
 //! This build on the data directories of released ones.
 
+use crate::stores::await_keepers;
 use crate::support::{Cluster, Manifest, Samples, VolatileDisks, eventually, expect};
 use harbor::{Format, Harbor};
 use std::collections::BTreeMap;
@@ -32,6 +33,20 @@ fn a_cluster_whose_members_had_changed_opens_whole() {
 #[test]
 fn a_cluster_whose_hub_wrote_its_members_files_opens_whole() {
     opens_whole("30-lent");
+}
+
+#[test]
+fn a_cluster_may_be_given_stores_as_it_is_upgraded() {
+    for name in ["30-lent", "30-changed", "26-seven"] {
+        let (cluster, manifest) = Cluster::old(name);
+        let mut config = cluster.config();
+        config.use_stores(true);
+        config.save(cluster.dir().join("cluster.toml")).unwrap();
+        cluster.run("cluster up");
+        await_keepers(&cluster);
+        cluster.redis::<()>(config.nodes[0].id.0, "DEL tide").unwrap();
+        is_whole(&cluster, &manifest);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! From a cluster that cannot start to a new one: `save-tables`, `salvage` and `restore`.
 
+use crate::stores::{await_keepers, files_under};
 use crate::support::{Bank, Cluster, Samples, connect, eventually, expect, signal};
 use harbor::{Harbor, NodeId};
 use rustix::process::Signal;
@@ -26,8 +27,7 @@ fn files_in(folder: impl AsRef<Path>) -> Vec<PathBuf> {
 /// Returns all that it printed, either way. It checks that no source has changed.
 fn salvage_to(cluster: &Cluster, sources: &[PathBuf], out: &str, flags: &str) -> Result<String, String> {
     let contents = || {
-        let files =
-            sources.iter().flat_map(|path| if path.is_dir() { files_in(path) } else { vec![path.clone()] });
+        let files = sources.iter().flat_map(|path| files_under(path));
         BTreeMap::from_iter(files.map(|file| (file.clone(), fs::read(file).ok())))
     };
     let before = contents();
@@ -81,6 +81,35 @@ fn a_cluster_that_was_killed_under_load_is_salvaged_whole_and_a_minority_of_it_o
     // Nothing has happened to the old cluster.
     old.run("cluster up");
     bank.close_and_audit(&old, 0);
+}
+
+#[test]
+fn a_cluster_in_stores_is_salvaged_whole_with_them_and_the_report_names_any_that_was_not_given() {
+    let old = Cluster::up("--nodes 7 --sites 3 --stores");
+    await_keepers(&old);
+    let samples = Samples::write(&old.resp_address(0), "old");
+    let mut bank = Bank::open(&old, 0..7);
+    old.run("cluster down");
+    let stores = [0, 1, 2].map(|site| old.dir().join(format!("store-{site}-0")));
+    let with = |stores: &[PathBuf]| [&all_disks(&old), stores].concat();
+
+    let (new, said) = salvage_and_restore(&old, &with(&stores), "");
+    assert!(said.contains("Complete") && !said.contains("lacks"), "{said}");
+    bank.close_and_audit(&new, 0);
+    samples.check(&new.resp_address(0));
+
+    let advice = format!("Look for {} on that disk, and give it as a further source", stores[0].display());
+    refuses(&old, &with(&[]), "", &advice);
+    let (new, said) = salvage_and_restore(&old, &with(&stores[1..]), ACCEPT);
+    assert!(said.contains("The log of nodes 0 to 2 is partly in a store that was not given"), "{said}");
+    assert!(said.contains("lacks its store") && said.contains(&advice), "{said}");
+    bank.close_and_audit(&new, 0);
+
+    // A store has its members' fragments, whatever has become of their directories, or of its own identity.
+    fs::remove_file(stores[0].join("store.toml")).unwrap();
+    let (new, _) = salvage_and_restore(&old, &[&disks(&old, [6]), &stores[..]].concat(), ACCEPT);
+    bank.close_and_audit(&new, 0);
+    samples.check(&new.resp_address(0));
 }
 
 #[test]

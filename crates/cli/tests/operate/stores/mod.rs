@@ -1,8 +1,13 @@
 //! Faults among real processes for which a keeper writes.
 
+mod losses;
+mod moves;
+mod power;
+
 use crate::support::{Bank, Cluster, eventually, expect, signal};
 use rustix::process::Signal;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 pub const PACKS: &str =
     r#"harbor_rare_events_total{event="log: a keeper writes for the members of its store"}"#;
@@ -52,6 +57,24 @@ pub fn counted(cluster: &Cluster, node: u16, series: &str) -> f64 {
 
 pub fn harm(cluster: &Cluster, fault: &str, node: u16) {
     cluster.run(&format!("cluster fault {fault} nodes:{node}-{}", node + 1));
+}
+
+/// At any depth, in order.
+pub fn files_under(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(path) else { return vec![path.to_owned()] };
+    let mut files = Vec::from_iter(entries.flat_map(|entry| files_under(&entry.unwrap().path())));
+    files.sort();
+    files
+}
+
+/// In the place of whatever is there. It syncs nothing.
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    for file in files_under(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::write(copy, fs::read(file).unwrap()).unwrap();
+    }
 }
 
 /// At a moment when it has a segment of the store open.
