@@ -14,7 +14,7 @@ FROM debian:bookworm-slim
 # curl is for the health check.
 RUN apt-get update && apt-get install --yes --no-install-recommends curl && rm -rf /var/lib/apt/lists/* \
     && useradd --system harbor && install -d -o harbor -g harbor -m 700 /etc/harbor /var/lib/harbor \
-        /var/lib/harbor/node-0 /var/lib/harbor/node-1 /var/lib/harbor/node-2
+        /var/lib/harbor/node-0 /var/lib/harbor/node-1 /var/lib/harbor/node-2 /var/lib/harbor/store-0-0
 COPY --from=build /out/bin/harbor /usr/local/bin/
 USER harbor
 ENV HARBOR_DIR=/etc/harbor

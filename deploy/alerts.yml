@@ -62,6 +62,11 @@ groups:
         labels: { severity: ticket, runbook: a-disk-is-full-or-failing }
         annotations: { summary: "{{ $labels.instance }} found damage on its disk. It repairs itself, but replace the disk." }
 
+      - alert: HarborStoreLost
+        expr: harbor_log_lacks_store == 1
+        labels: { severity: ticket, runbook: a-store-is-lost }
+        annotations: { summary: "{{ $labels.instance }} does not find its log in its store, and counts as a lost disk." }
+
       - alert: HarborRestoreUnfinished
         expr: max by (job) (harbor_restore_unfinished) == 1
         for: 1m

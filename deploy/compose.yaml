@@ -4,6 +4,7 @@
 #   docker compose exec node0 harbor status
 #
 # It is for trying Harbor out: the nodes share a disk, and one volume holds all their keys. docs/deploy.md has the rest.
+# For a store, give `harbor init` --stores, and mount one further volume in every node, at /var/lib/harbor/store-0-0.
 
 name: harbor
 
