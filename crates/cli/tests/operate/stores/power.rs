@@ -1,10 +1,11 @@
 //! Stores on disks that forget what was not flushed, or fill up.
 
 use super::moves::move_all;
-use super::{await_keepers, harm};
+use super::{await_keepers, files_under, harm};
 use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect, fail_syncfs};
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// Each site is on a disk of its own, with its store.
@@ -138,8 +139,17 @@ fn fill(cluster: &Cluster, least: usize) -> usize {
         Err(error) if error.code() == Some("OOM") => false,
         answer => answer.map(|()| true).unwrap_or_else(|error| panic!("{error}\n{}", cluster.run("status"))),
     };
-    (0..least)
-        .for_each(|hold| eventually(|| expect(is_taken(&hold), || format!("only {hold} of {least} fit"))));
+    let size = |file: PathBuf| {
+        (
+            fs::metadata(&file).map_or(0, |it| it.len() >> 10),
+            file.strip_prefix(cluster.dir()).unwrap().to_owned(),
+        )
+    };
+    let sizes =
+        || Vec::from_iter(files_under(&cluster.dir()).into_iter().map(size).filter(|(kib, _)| *kib > 1000));
+    (0..least).for_each(|hold| {
+        eventually(|| expect(is_taken(&hold), || format!("only {hold} of {least} fit, beside {:?}", sizes())))
+    });
     let count = least + (least..).take_while(is_taken).count();
     (0..count).cycle().take(400).for_each(|hold| _ = is_taken(&hold));
     assert!(cluster.nodes().iter().all(|node| !node["pid"].is_null()), "{}", cluster.run("status"));
