@@ -37,6 +37,8 @@ pub(super) struct LogWriter {
     /// shrink.
     shrunk: bool,
     pub bloated: bool,
+    /// Of the view, once it is live.
+    first_epoch: Epoch,
     /// The most that the log has taken in this view. A member that has missed a trim may still hold as much.
     longest_log: u64,
     /// A view goes live before its last members have said hello. Until then they are expected.
@@ -76,6 +78,7 @@ impl LogWriter {
             bytes: 0,
             shrunk: false,
             bloated: false,
+            first_epoch: Epoch(0),
             longest_log: 0,
             expects_members_until: Time(0),
         }
@@ -94,10 +97,11 @@ impl LogWriter {
         recovery_point: &RecoveryPoint,
     ) {
         self.phase = WriterPhase::Live(before(recovery_point.first_epoch));
+        self.first_epoch = recovery_point.first_epoch;
         self.expects_members_until = cx.now + cx.settings.timing.suspect_after / 2;
         self.fanout.go_live(recovery_point.progress());
         if let Some(roster) = recovery_point.history.rosters.last() {
-            self.home.trim.members_since = roster.last.next();
+            self.home.trim.wanted_start = roster.last.next();
         }
         self.apply(cx, view, replicas);
     }
@@ -113,8 +117,8 @@ impl LogWriter {
 
     /// Trimming takes epochs. One at a time is enough, and leaves room for transactions.
     pub fn wants_epoch(&self) -> bool {
-        let is_recoding = self.fanout.has_member_that_starts_before(self.home.trim.members_since);
-        (self.shrunk || self.bloated || is_recoding || self.fanout.has_needy_member())
+        let is_trimming = self.fanout.has_member_that_starts_before(self.home.trim.wanted_start);
+        (self.shrunk || self.bloated || is_trimming || self.fanout.has_needy_member())
             && self.epochs().is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
@@ -247,6 +251,10 @@ impl LogWriter {
                 // Until an epoch has told the size of all tables, its own must do for a guess.
                 let table_bytes = self.fanout.table_bytes().unwrap_or(self.bytes * view.shards.len() as u64);
                 let shortage = self.fanout.cluster().shortage;
+                // Each earlier tenure keeps a whole segment, however little of the log is in it.
+                if cx.quorum_is_in_stores && shortage.is_some_and(|it| it.tight > 0) {
+                    self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
+                }
                 let is_bloated =
                     |log_bytes| checkpoint::is_bloated(cx, view, log_bytes, table_bytes, shortage);
                 self.bloated = is_bloated(log_bytes)

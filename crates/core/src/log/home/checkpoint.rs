@@ -66,8 +66,8 @@ pub(in crate::log) struct TrimTarget {
     /// What all hubs had logged at the last update. And how much that was since the one before, for each byte of the tables.
     logged: u64,
     growth: f64,
-    /// The epochs before this one are coded for other members.
-    pub members_since: Epoch,
+    /// The epochs before this one are coded for other members, or keep earlier keepers' files on disks that are short of room.
+    pub wanted_start: Epoch,
     /// Once the log is trimmed to this epoch, all members are caught up, and all of it is coded for them.
     needed: Epoch,
     /// How far the next checkpoint may go, if disk space is short.
@@ -190,7 +190,7 @@ impl TrimTarget {
         self.excess = store.log_bytes().max(sent) as f64 / budget - 1.0;
         self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
         self.logged = ledger.logged;
-        self.needed = cluster.needs.unwrap_or_default().max(self.members_since);
+        self.needed = cluster.needs.unwrap_or_default().max(self.wanted_start);
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
         let log_start = store.synced_progress().log_start;
         if self.excess > 0.0 && self.chosen_at != Some(log_start) {
