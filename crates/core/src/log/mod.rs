@@ -261,6 +261,7 @@ impl Log {
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
         self.keeper.iter_mut().for_each(|keeper| keeper.tick(cx));
+        self.server.note_keepers_spare(self.keeper.as_ref().map_or(0, |keeper| keeper.spare_bytes()));
         let mut wake = self.server.tick(cx, &self.replicas);
         let Some(LogRoles { view, live, coordinator, writer, standby, scans }) = &mut self.roles else {
             return wake;

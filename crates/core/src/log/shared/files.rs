@@ -91,6 +91,10 @@ impl OwnSegments {
         }
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.free.iter().map(|file| file.len).sum()
+    }
+
     pub fn trim(&mut self, log_start: Epoch) {
         while let Some((file, _)) = self.full.pop_front_if(|(_, last)| *last < log_start) {
             self.free.push_back(file);

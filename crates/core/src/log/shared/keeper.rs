@@ -70,6 +70,11 @@ impl Keeper {
         self.writing
     }
 
+    /// Of the segments that wait to be written.
+    pub fn spare_bytes(&self) -> u64 {
+        if let KeeperStage::Writing(segments, _) = &self.stage { segments.free_bytes() } else { 0 }
+    }
+
     /// The hub sends only a window of them, in order. Returns false if this one is unsound.
     pub fn push(&mut self, pack: Pack) -> bool {
         let last = self.queue.back().map(|it| it.epoch).or(self.recent.back().map(|it| it.place.epoch));

@@ -23,9 +23,9 @@ impl FragmentStore {
         cx.disk_space.free_bytes().saturating_add(self.segments.bytes() - in_use)
     }
 
-    /// How many more bytes it can store. A keeper cannot write to this member's free segments.
+    /// How many more bytes it can store. A keeper writes to its free segments in the store, and not to a member's own.
     pub fn room_left(&self, cx: &Context) -> u64 {
-        let spare = if cx.store.is_some() { 0 } else { self.segments.free_bytes() };
+        let spare = if cx.store.is_some() { self.keepers_spare } else { self.segments.free_bytes() };
         cx.disk_space.free_bytes().saturating_add(spare)
     }
 
