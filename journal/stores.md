@@ -41,6 +41,17 @@ Each head lists the 128 packs before it, so a damaged head hides no other pack. 
 A pack has one epoch of all members, so one member's slices lie far apart, and each is a read of its own. With 600 nodes on one disk, a cold start asked for a million of them, and nothing committed for over 14 s.
 So a fetch for a recovery, and the audit after a start of all, read the packs whole and through the page cache, once for all their members. A lone restart and the scrub ask the disk for their own slices alone.
 
+## Room
+A test that fills disks of 64 MB with values of 40 kB found three faults in [the count of room](room.md). Nine nodes on three such disks take 96 values with their own files.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A member counted its own free segments, which no keeper can write to | The disk filled before any write was refused, and three keepers stopped in turn | A member that names a store does not count them, and removes them when room is short |
+| Each tenure keeps a segment of 2 MiB until the log needs none of it, but only its packs count toward the log's length | After six views one store had 19 segments, and the empty cluster took no value | While a disk is tight and a quorum is in stores, the log is trimmed to the view's start |
+| A keeper's spare segments counted as used. A small cluster has several hubs, and so several keepers, in one store | 18 values | The keeper's node counts them. With all three fixes it takes 65 to 69 |
+
+The first fix goes by whether a member names a store, not by whether it has joined: a keeper needs its first segment before anybody can join.
+
 ## Options
 | Option | Why not |
 |---|---|
@@ -57,6 +68,8 @@ So a fetch for a recovery, and the audit after a start of all, read the packs wh
 Its four settings take 0.48, 0.53, 2.0 and 1.1 million states, and nine weakened rules each break a property. The first form took 7 to 35 million, until it forgot what can no longer matter.
 
 The simulator runs the real code with stores in a part of all random runs, and loses, damages and puts back stores as it does disks. `crates/sim/tests/log/stores.rs` has a story for each rule, and shows that it fails with the rule's planted bug.
+
+`crates/cli/tests/operate/stores/` has real processes, also on disks that forget what was not flushed. The audit's `lost-stores` and `workloads/stores-lost.toml` lose whole stores under load.
 
 ## What we got wrong
 - A member called itself caught up before its bookmark was synced. The model showed it.
