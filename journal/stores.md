@@ -77,4 +77,5 @@ The simulator runs the real code with stores in a part of all random runs, and l
 - A member reported with its bookmarks open. A mark that landed later then made the next recovery see two branches.
 - The quorum of a view was kept only in the store's mark, so it was lost with the store. It is in the bookmark.
 - A member's label took the log's start from a pass only if that pass had moved it. A hub whose directory was put back then measured its checkpoints from a start that never moved, and two members never caught up. One of 1,750 random runs showed it.
+- Members looked at their store only when the hub had news of it. So if it was deleted while they ran, they wrote for themselves and passed for sound, until the scrub. They now look when their keeper is dismissed.
 - Any read that ended set back the clock of a write to `marks` that hung. Members in a store read often, so such a disk passed for sound.

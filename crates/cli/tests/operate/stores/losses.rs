@@ -1,6 +1,6 @@
 //! Stores that are lost, put back or damaged.
 
-use super::{await_keepers, copy, files_under};
+use super::{await_keepers, copy, counted, files_under};
 use crate::support::{Bank, Cluster, Samples, eventually, expect};
 use serde_json::json;
 use std::fs;
@@ -99,6 +99,27 @@ fn a_minoritys_stores_may_be_lost_under_load_and_one_more_makes_the_cluster_refu
     cluster.run("cluster up");
     bank.close_and_audit(&cluster, 0);
     assert_eq!(cluster.metric(4, "harbor_log_lacks_store"), 0.0);
+}
+
+#[test]
+fn members_notice_a_store_that_is_deleted_while_they_run_and_catch_up() {
+    const NOTICED: &str =
+        r#"harbor_rare_events_total{event="log: a store is lost or put back, or a member's directory is"}"#;
+    let cluster = Cluster::up("--nodes 5 --sites 3 --stores");
+    await_keepers(&cluster);
+    cluster.redis::<()>(4, "SET berth:1 Aurora").unwrap();
+    fs::rename(store(&cluster, 0), cluster.scratch("gone")).unwrap();
+    cluster.redis::<()>(4, "SET berth:2 Borealis").unwrap();
+    eventually(|| {
+        expect((0..2).all(|node| counted(&cluster, node, NOTICED) > 0.0), || cluster.run("status"))
+    });
+    eventually(|| {
+        expect((0..2).all(|node| cluster.metric(node, "harbor_caught_up") == 1.0), || cluster.run("status"))
+    });
+    cluster.run("cluster down");
+    cluster.run("cluster fault wipe nodes:3-5");
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<Vec<String>>(0, "MGET berth:1 berth:2").unwrap(), ["Aurora", "Borealis"]);
 }
 
 #[test]

@@ -62,9 +62,14 @@ impl Fanout {
     /// Its members are sent again whatever they have not been counted for, and write that themselves.
     pub(super) fn dismiss_keeper(&mut self, cx: &mut Context, view: &View, store: usize) {
         let log_start = self.log_start();
+        let (marked, took) =
+            self.stores[store].keeping.as_ref().map(|it| (it.confirmed, it.took)).unwrap_or_default();
         self.stores[store].dismiss(cx, log_start);
         for member in 0..self.streams.len() {
             if self.streams[member].store() == Some(store) {
+                // The keeper may have failed because the store is gone, and no later offer would make them look.
+                self.streams[member].followed = Epoch(0);
+                self.streams[member].tell_to_follow(cx, marked, took);
                 self.streams[member].leave_tenure();
                 self.send_batches(cx, view, member);
             }
