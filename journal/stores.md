@@ -48,7 +48,7 @@ A test that fills disks of 64 MB with values of 40 kB found three faults in [the
 |---|---|---|
 | A member counted its own free segments, which no keeper can write to | The disk filled before any write was refused, and three keepers stopped in turn | A member that names a store does not count them, and removes them when room is short |
 | Each tenure keeps a segment of 2 MiB until the log needs none of it, but only its packs count toward the log's length | After six views one store had 19 segments, and the empty cluster took no value | While a disk is tight and a quorum is in stores, the log is trimmed to the view's start |
-| A keeper's spare segments counted as used. A small cluster has several hubs, and so several keepers, in one store | 18 values | The keeper's node counts them. With all three fixes it takes 65 to 69 |
+| A keeper's spare segments counted as used. A small cluster has several hubs, and so several keepers, in one store | 18 values | The keeper's node counts them. With all three fixes it takes 51 to 69 |
 
 The first fix goes by whether a member names a store, not by whether it has joined: a keeper needs its first segment before anybody can join.
 

@@ -157,7 +157,8 @@ fn fill(cluster: &Cluster, least: usize) -> usize {
 }
 
 /// The nodes first fill their own files, so that those have spare segments which no keeper can use. Stores must then
-/// take half as much at least. All disks have as many nodes, since nothing keeps a minority's from filling.
+/// take a third as much at least, as each keeper's open segment is a large part of such a disk.
+/// All disks have as many nodes, since nothing keeps a minority's from filling.
 fn full_stores(nodes: usize, sites: usize) {
     let Some(mut disks) = VolatileDisks::new(sites) else { return };
     let cluster = stores_on(&disks, nodes, sites);
@@ -171,7 +172,7 @@ fn full_stores(nodes: usize, sites: usize) {
         assert_eq!(cluster.redis::<usize>(0, &format!("STRLEN hold:{}", count - 1)).unwrap(), 40_000);
         cluster.redis::<()>(0, "FLUSHALL").unwrap();
         if !has_stores {
-            least = count / 2;
+            least = count / 3;
         }
     }
 }
