@@ -33,7 +33,7 @@ pub(super) struct Stores {
 
 /// Containers with names of their own may share one directory, and only their nodes can tell.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Identity<'a> {
+enum StoreKey<'a> {
     Reported(StoreId),
     Written(Option<&'a str>, &'a Path),
 }
@@ -53,7 +53,7 @@ impl Stores {
         let mut stores = BTreeMap::new();
         for (node, (host, path)) in sharers {
             let identity =
-                ids.get(&(host, path)).map_or(Identity::Written(host, path), |&id| Identity::Reported(id));
+                ids.get(&(host, path)).map_or(StoreKey::Written(host, path), |&id| StoreKey::Reported(id));
             let store = stores.entry(identity).or_insert_with(|| StoreStatus {
                 path: path.to_owned(),
                 members: Vec::new(),
