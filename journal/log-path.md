@@ -1,7 +1,7 @@
 # The log's path, with stores
 
 **Decision.** A keeper uses its segments again unless room is really short, and they have uneven lengths. A log in stores is a third shorter. A hub begins its pack before it sends its packets, and tells its quota at once.
-Epochs stay two ticks apart, and new segments are still zeroed. The flat job's p99 went from 871 ms to about 83. **That is twice the floor's, and misses the aim of 1.8 times.**
+Epochs stay two ticks apart, and new segments are still zeroed. The flat job's p99 went from 871 ms to 74 and 78. **That is 1.8 to 1.9 times the floor's, so the aim of 1.8 is not shown.**
 
 Runs are of `shift-change` on 600 processes and 32 cores, with the thin link and four code units. **Each row is one run,** and all in the tables verified. Equal short runs had a p99 of 77 and 81, so smaller differences are noise.
 The floor's figures are from [another host](where-the-time-goes.md). [`trials.patch`](../experiments/log-path/trials.patch) has the switches, the traces and a script that reads them. Waits are in ms.
@@ -22,6 +22,15 @@ The first build with [stores](stores.md) had a p99 of 95 to 109 for twelve secon
 
 The two mends were not timed apart. The budget had allowed each member two spare segments, which members in a store do not have. We took those away, and kept the factor of three: a smaller one would only fit the warm-up of this benchmark.
 So **the limit of 400 MB/s is missed while the logs grow.**
+
+## Whole runs
+60 s after 10, at d14b5085, on a third host, in the order run. None gave anything up.
+
+| | p50 / p99 | The worst second's p99 | The log's mean / p99 | µs a commit | Writes a second | MB/s: the run; its first 5 s; grown | Stolen |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| **As it is** | 54 / 74 | 79 | 32 / 45 | 130 | 11,000 | 401; 670; 370 | 0.1% |
+| A tick of 6.4 | 56 / 137 | 212 | 35 / 85 | 150 | 13,000 | 411; 677; 380 | 0.9% |
+| **As it is** | 57 / 78 | 86 | 34 / 47 | 136 | 11,000 | 401; 672; 370 | 0.2% |
 
 ## Each change
 Short runs, of 8 s after 3, which write no zeros (`T_ZERO=2`, below). The first host:
@@ -48,9 +57,9 @@ The second host. All have the third row's changes, keep every rule, and read a s
 | ... hubs never nap | 58 / 85 | 34 | 149 | 22,000 | 0.9% |
 | ... the step at 6/8 | 53 / 74 | 29 | 139 | 23,000 | 0.1% |
 | ... a tick of 12, with the step at 5/8 | 63 / 91 | 33 | 115 | 15,000 | 0 |
-| ... **a tick of 6.4, and an epoch in every other** | **51 / 69** | 30 | 141 | 13,000 | 0.1% |
+| ... a tick of 6.4, and an epoch in every other | 51 / 69 | 30 | 141 | 13,000 | 0.1% |
 
-The shorter tick and the later step are the best leads. Neither is in the product: each has one short run, and none on `shift-peak`, which has no processor time to spare.
+The shorter tick's gain did not hold in a whole run. The later step is the best lead, but is not in the product: it has only short runs, and none on `shift-peak`.
 
 ## Where an epoch's time goes
 Median / p99 after the first hub closed it, in the last long run. The floor's whole log takes 12 to 13, where this took 34.
@@ -82,3 +91,4 @@ It counts much what real processes do, which take 1.43 packets and 0.64 wake-ups
 ## Failures
 On the first build, `minority` and `blackout` verified, but neither had committed again when its run ended, 7 and 14 s after the fault.
 **A later `blackout` did not verify, and we lost the reason.** It had the shorter log, a quarter of the follows, and a trial of reading through the page cache. After the kill it read 1.9 GB, and then did nothing. On 48 nodes, with a trimmed log and without the last two, it did not repeat.
+At d14b5085, which reads packs whole, it verified on 600 nodes with the kill at the same moment. They committed again after 10.4 s, and then had a backlog of up to 3 s. That is one run, and **does not explain the failure.** `minority` was not run again.

@@ -112,17 +112,19 @@ They came at a bad time, and stood in a backlog. This is the flat job's third ru
 - The floor is not the least that sending can cost. Its hubs spend 24 to 26 µs a flat commit in TCP, and Harbor's 13 to 14 in their sockets, with far longer epochs.
 
 ## With stores
-One flat run of 36 s after 10, with the thin link, on another such machine. [The log's path](log-path.md) has its settings, and follows an epoch from hop to hop.
+Two whole flat runs at d14b5085, with the thin link, on another such machine. [The log's path](log-path.md) follows an epoch from hop to hop.
 
 | | b3ee2c13's best | With stores | The floor |
 |---|--:|--:|--:|
-| p50 / p99, ms | 566 / 4,878 | 57 / 83 | 28 / 40 to 43 |
-| Until it has run, mean ms | Over 900 | 23 | 16 to 17 |
-| The log, mean / p99 | Over 184 / 471 | 34 / 51 | 12 to 13 / 18 to 20 |
-| µs a commit: in all; at hubs; at members | 132; 50; 73 | 136; 50; 77 | 68 to 75; 38 to 42; 29 to 32 |
-| The disk is busy, % | 94 to 98 | 52 | 36 to 43 |
-| Writes a second | 42,000 | 10,000 | 9,000 to 11,000 |
-| MB a second | 564 | 685 while the logs grow, and then 385 | 368 to 378 |
-| Idle cores, % | 37 | 35 | 65 to 68 |
+| p50 / p99, ms | 566 / 4,878 | 54 / 74; 57 / 78 | 28 / 40 to 43 |
+| Until it has run, mean ms | Over 900 | 22 to 23 | 16 to 17 |
+| The log, mean / p99 | 184 / 471 at best | 32 to 34 / 45 to 47 | 12 to 13 / 18 to 20 |
+| µs a commit | 132 | 130 to 136 | 68 to 75 |
+| ... at hubs; at members | 50; 73 | 48 to 51; 73 to 77 | 38 to 42; 29 to 32 |
+| A hub is on a core; waits for one, % | 63 to 65; 21 | 60 to 63; 13 to 15 | 47 to 52; 15 to 16 |
+| The disk is busy, % | 94 to 98 | 51 to 52 | 36 to 43 |
+| Writes a second | 42,000 | 11,000 | 9,000 to 11,000 |
+| MB a second | 564 | 670 while the logs grow, and then 370 | 368 to 378 |
+| Idle cores, % | 37 | 36 to 39 | 65 to 68 |
 
 The bottleneck has moved to the hubs' processor time.
