@@ -87,6 +87,8 @@ def main() -> int:
         name = f"{time.strftime('%Y%m%d-%H%M%S')}-{each.label}-{file.stem}.json"
         (given.out / name).write_text(json.dumps(dataclasses.asdict(result), indent=1))
         print(rows.row(result), flush=True)
+        for violation in (line for line in result.output if line.startswith("NOT VERIFIED")):
+            print(violation[:600], flush=True)
         if given.details or given.profile:
             print(*rows.details(result), sep="\n ", flush=True)
         all_verified &= result.figures is not None and result.figures.verified
