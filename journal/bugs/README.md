@@ -760,3 +760,5 @@ At e4d223f it was busy during the first two.
 | [2183](2183-salvage-misses-a-collection-that-came-and-went.md) | A salvage leaves a key an older value, unnamed, if both its growth and its deletion are lost | fixed |
 | [2184](2184-close-behind-undecrypted-input.md) | Under TLS, a write counts twice if its client's close lies behind input that has no room | fixed |
 | [2185](2185-application-may-not-clear-its-cache.md) | The user that `harbor init` makes for applications may not clear a cache | fixed |
+| [2200](2200-feed-denies-an-expiry.md) | The feed says that a key had not expired, if a collection takes its place | fixed |
+| [2201](2201-json-key-that-finds-no-row.md) | A key or a row that `TABLE.RANGE` gives is taken for another when it is given back | fixed |

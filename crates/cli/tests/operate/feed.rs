@@ -1,6 +1,6 @@
 //! The feed of changes, as an operator and Redis clients meet it.
 
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually};
 use serde_json::{Value, json};
 
 fn lines(output: &str) -> Vec<Value> {
@@ -85,4 +85,15 @@ fn what_redis_clients_do_is_printed_as_json_lines() {
     assert!(cluster.metric(0, "harbor_feed_kept_bytes") > 0.0);
     assert!(cluster.run("feed --unwatch yard:").contains("watches nothing"));
     assert_eq!(cluster.json("status")["feed"], Value::Null);
+}
+
+#[test]
+fn bug_2200_a_key_that_gives_way_to_a_collection_says_that_it_had_expired() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run("feed --watch yard:");
+    let (_, start) = catch_up(&cluster, "--snapshot");
+    cluster.redis::<()>(0, "SET yard:lease Aurora PX 20").unwrap();
+    eventually(|| cluster.redis::<()>(0, "RPUSH yard:lease Borealis").map_err(|error| error.to_string()));
+    let (commits, _) = catch_up(&cluster, &format!("--after {start}"));
+    assert_eq!(commits[1][0], json!({"change": "deleted", "key": "yard:lease", "had_expired": true}));
 }

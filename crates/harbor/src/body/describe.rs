@@ -94,9 +94,10 @@ pub(crate) fn describe_key<'a>(
     parts: impl Fn() -> &'a HeldParts,
     mut note: impl FnMut(KeyNote),
 ) {
+    let had_expired = |(old, _): &(Envelope, _)| old.expires.is_some() && old.has_expired(unix_millis());
+    let deleted = || KeyNote::Deleted { had_expired: old.as_ref().is_some_and(had_expired) };
     let Some(&(Envelope { kind, expires, .. }, ref value)) = new.as_ref() else {
-        let had_expired = |old: &Envelope| old.expires.is_some() && old.has_expired(unix_millis());
-        return old.iter().for_each(|(old, _)| note(KeyNote::Deleted { had_expired: had_expired(old) }));
+        return old.iter().for_each(|_| note(deleted()));
     };
     let alike = old.as_ref().filter(|(old, _)| old.kind == kind);
     let has_same_expiry = alike.is_some_and(|(old, _)| old.expires == expires);
@@ -112,7 +113,7 @@ pub(crate) fn describe_key<'a>(
         return note(KeyNote::ReadAgain);
     };
     if diff.starts_afresh || old.is_some() && alike.is_none() {
-        note(KeyNote::Deleted { had_expired: false });
+        note(deleted());
     }
     if !edits.is_empty() || !has_same_expiry || diff.starts_afresh {
         note(KeyNote::Edited { kind, expires, edits });

@@ -5,7 +5,10 @@ use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ciborium::Value as Cbor;
-use serde_json::{Value, json};
+use serde_json::{Number, Value, json};
+
+/// Marks a number that JSON cannot hold. A bare string would be taken for text, if a client gave it back.
+pub(super) const NUMBER: &str = "$number";
 
 impl Commit {
     /// One line, as `harbor changes` prints it.
@@ -28,7 +31,7 @@ fn of_change(change: &Change) -> Value {
             json!({"change": "deleted", "key": text(key), "had_expired": had_expired})
         }
         Change::Edited { key, kind, edits, expires } => {
-            let edits = Value::from_iter(edits.iter().map(of_edit));
+            let edits = Value::from_iter(edits.iter().map(|edit| of_edit(*kind, edit)));
             json!({"change": "edited", "key": text(key), "kind": kind.name(), "edits": edits, "expires": expires})
         }
         Change::ReadAgain { key } => json!({"change": "read_again", "key": text(key)}),
@@ -36,11 +39,18 @@ fn of_change(change: &Change) -> Value {
     }
 }
 
-fn of_edit(edit: &Edit) -> Value {
+fn of_edit(kind: Kind, edit: &Edit) -> Value {
+    // Only the libraries tell bytes from text.
+    let name = |key: &AnyKey| match key {
+        AnyKey::Bytes(bytes) if !matches!(kind, Kind::Map | Kind::Table) => text(bytes),
+        key => of_key(key),
+    };
     match edit {
-        Edit::Put { key, value } => json!({"edit": "put", "key": of_key(key), "value": of_item(value)}),
-        Edit::Add { member, score } => json!({"edit": "add", "key": text(member), "score": score.map(float)}),
-        Edit::Remove { key } => json!({"edit": "remove", "key": of_key(key)}),
+        Edit::Put { key, value } => json!({"edit": "put", "key": name(key), "value": of_item(value)}),
+        Edit::Add { member, score } => {
+            json!({"edit": "add", "key": text(member), "score": score.map(of_score)})
+        }
+        Edit::Remove { key } => json!({"edit": "remove", "key": name(key)}),
         Edit::Splice { from, skipped, removed, items } => {
             let (from, items) =
                 (if *from == End::Front { "front" } else { "back" }, items.iter().map(of_item));
@@ -54,7 +64,7 @@ pub(super) fn of_key(key: &AnyKey) -> Value {
         AnyKey::Bool(flag) => (*flag).into(),
         AnyKey::Int(number) => integer(*number),
         AnyKey::Float(number) => float(*number),
-        AnyKey::Bytes(bytes) => text(bytes),
+        AnyKey::Bytes(bytes) => binary(bytes),
         AnyKey::Text(text) => text[..].into(),
         AnyKey::Tuple(fields) => fields.iter().map(of_key).collect(),
     }
@@ -78,7 +88,7 @@ pub(super) fn of_cbor(value: &Cbor) -> Value {
         Cbor::Tag(tag, inner) => {
             let wide = value.deserialized::<u128>().map(|it| it.to_string());
             let wide = wide.or_else(|_| value.deserialized::<i128>().map(|it| it.to_string()));
-            wide.ok().filter(|_| matches!(tag, 2 | 3)).map_or_else(|| of_cbor(inner), Value::from)
+            wide.ok().filter(|_| matches!(tag, 2 | 3)).map_or_else(|| of_cbor(inner), spelled_out)
         }
         Cbor::Array(items) => items.iter().map(of_cbor).collect(),
         Cbor::Map(entries) => {
@@ -101,9 +111,18 @@ fn binary(bytes: &[u8]) -> Value {
 }
 
 fn integer(number: i128) -> Value {
-    serde_json::Number::from_i128(number).map_or_else(|| number.to_string().into(), Value::Number)
+    Number::from_i128(number).map_or_else(|| spelled_out(number), Value::Number)
 }
 
 fn float(number: f64) -> Value {
-    serde_json::Number::from_f64(number).map_or_else(|| number.to_string().into(), Value::Number)
+    Number::from_f64(number).map_or_else(|| spelled_out(number), Value::Number)
+}
+
+fn spelled_out(number: impl ToString) -> Value {
+    json!({NUMBER: number.to_string()})
+}
+
+/// As Redis gives it, and takes it.
+fn of_score(score: f64) -> Value {
+    Number::from_f64(score).map_or_else(|| score.to_string().into(), Value::Number)
 }

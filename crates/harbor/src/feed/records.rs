@@ -3,7 +3,7 @@
 //! JSON has fewer kinds than what is stored, and the cluster does not know the user's types. So a client can only change a
 //! value into one of the same shape, and what it leaves as it was stays as it was stored.
 
-use super::json::{of_cbor, of_item, of_key};
+use super::json::{NUMBER, of_cbor, of_item, of_key};
 use crate::body::stack::with_room;
 use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
@@ -150,7 +150,19 @@ fn parse(json: &[u8]) -> Result<Json, String> {
 }
 
 fn bytes_of(json: &Json) -> Option<Vec<u8>> {
-    BASE64_STANDARD.decode(json.as_object().filter(|it| it.len() == 1)?.get("base64")?.as_str()?).ok()
+    BASE64_STANDARD.decode(marked(json, "base64")?).ok()
+}
+
+/// One that JSON cannot hold.
+fn number_of(json: &Json) -> Option<Cbor> {
+    let text = marked(json, NUMBER)?;
+    let integer = text.parse::<i128>().map(Cbor::from).or_else(|_| text.parse::<u128>().map(Cbor::from));
+    integer.ok().or_else(|| text.parse().ok().map(Cbor::Float))
+}
+
+/// The text of an object that has only this field.
+fn marked<'a>(json: &'a Json, field: &str) -> Option<&'a str> {
+    json.as_object().filter(|it| it.len() == 1)?.get(field)?.as_str()
 }
 
 fn to_key(json: &Json) -> Option<AnyKey> {
@@ -159,7 +171,10 @@ fn to_key(json: &Json) -> Option<AnyKey> {
         Json::Number(number) => AnyKey::Int(number.as_i128()?),
         Json::String(text) => AnyKey::Text(text.clone()),
         Json::Array(fields) => AnyKey::Tuple(fields.iter().map(to_key).collect::<Option<_>>()?),
-        _ => AnyKey::Bytes(bytes_of(json)?),
+        _ => match marked(json, NUMBER) {
+            Some(text) => AnyKey::Int(text.parse().ok()?),
+            None => AnyKey::Bytes(bytes_of(json)?),
+        },
     })
 }
 
@@ -182,10 +197,11 @@ fn plain(json: &Json) -> Cbor {
         }
         Json::String(text) => text[..].into(),
         Json::Array(items) => Cbor::Array(items.iter().map(plain).collect()),
-        Json::Object(fields) => bytes_of(json).map_or_else(
-            || Cbor::Map(fields.iter().map(|(name, it)| (name[..].into(), plain(it))).collect()),
-            Cbor::Bytes,
-        ),
+        Json::Object(fields) => {
+            bytes_of(json).map(Cbor::Bytes).or_else(|| number_of(json)).unwrap_or_else(|| {
+                Cbor::Map(fields.iter().map(|(name, it)| (name[..].into(), plain(it))).collect())
+            })
+        }
     }
 }
 

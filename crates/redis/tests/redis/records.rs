@@ -1,6 +1,7 @@
 //! The libraries' records and tables, through the Redis protocol.
 
 use crate::cluster::Cluster;
+use harbor::collections::AnyKey;
 use harbor::{Index, Map, Object, Table};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -138,4 +139,44 @@ fn a_table_is_copied_renamed_and_watched_as_any_key_is() {
         ])
     });
     assert_eq!((counts.unwrap(), &client.exec(&["DEL yard"])[..]), ([500, 499], "*-1"));
+}
+
+#[test]
+fn bug_2201_each_key_and_row_that_a_range_gives_can_be_given_back() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Reading {
+        heat: f64,
+        tag: i128,
+    }
+    let cluster = Cluster::start(1);
+    let table = Table::<AnyKey, Reading>::new("log")
+        .with_index(Index::new("heat", ["heat"]))
+        .with_index(Index::new("tag", ["tag"]));
+    let rows = || {
+        let keys = [i128::MIN, 7, i128::MAX].map(AnyKey::Int).into_iter();
+        let keys = keys.chain([b"a", b"b"].map(|key| AnyKey::Bytes(key.into())));
+        let heats = [f64::NEG_INFINITY, 1.5, f64::INFINITY, f64::INFINITY, 2.5];
+        let readings = heats.into_iter().zip([i128::MIN, 1 << 100, 1 << 64, 3, 1 << 100]);
+        keys.zip(readings.map(|(heat, tag)| Reading { heat, tag }))
+    };
+    cluster.nodes[0].atomically(move |tx| table.extend(tx, rows())).unwrap();
+    let mut ask = connect(&cluster);
+    for query in [
+        &["TABLE.RANGE", "log"][..],
+        &["TABLE.RANGE", "log", "BY", "heat"],
+        &["TABLE.RANGE", "log", "BY", "tag"],
+    ] {
+        let all = ask(query).unwrap();
+        assert_eq!(all.len(), 10);
+        for (at, pair) in all.chunks(2).enumerate() {
+            let (key, row) = (&pair[0].to_string()[..], &pair[1].to_string()[..]);
+            assert_eq!(
+                ask(&[query, &["AFTER", key, row]].concat()).unwrap(),
+                all[2 * at + 2..],
+                "{key} {row}"
+            );
+            assert_eq!(ask(&["TABLE.GET", "log", key]).unwrap(), pair[1..], "{key}");
+            assert_eq!(ask(&["TABLE.SET", "log", key, row]), Ok(vec![json!(0)]), "{key}");
+        }
+    }
 }
