@@ -1440,3 +1440,50 @@ The machine was not quiet: compilers and other checks ran beside the first four.
 | `blackout` | 2,701,875 | 39% | 74 |
 | `holder-fails` | 6,102,040 | 40% | 25 |
 | `thousand` | 2,393,164 | 34% | 102 |
+
+## With stores, the feed and tables
+No acknowledged write was lost, and no read was stale. Two wrong answers were found and fixed, both in what the feed and the JSON commands show: [2200](bugs/2200-feed-denies-an-expiry.md) and [2201](bugs/2201-json-key-that-finds-no-row.md).
+These were optimized dev builds, on a busy machine. All checks but the audit are throwaway scripts.
+
+### Stores
+Eight Redis clients counted, appended to a list, and wrote values of up to 900 kB, while two more read the feed. After each episode of faults the list was compared with every reply.
+Ten runs, on 3 to 12 processes, had the stores as of d5be7931, but for the changes of [the log's path](log-path.md). Two more, on 5 and 9, repeated the check with those and the last fixes of room, as of c3fc994c.
+Together they had 304 episodes, 419,259 acknowledged writes, 88,238 reads and 634,352 lines of the feed. Over half of the episodes killed all nodes.
+
+| Promise | Episodes | Seen |
+|---|--:|---|
+| A keeper, a hub or all nodes may be killed, frozen or stopped | 99 | Nothing lost. No damage was reported in a run of only such faults |
+| Harm to a member's directory counts for it alone | 23 | A minority was emptied or put back, and nothing was lost |
+| A minority's store may be deleted, put back, cut short or damaged, also under running nodes | 30 | Nothing lost |
+| A write-off of such members starts the rest | 5 | It did, with nothing lost |
+| A directory without its store never passes for an older state | 20 | With a majority's stores moved away or not named, the cluster refused. With them back it had everything |
+| A majority's stores may be moved away and back under running nodes | 18 | Nothing lost |
+| An old copy of a majority's stores is noticed, unless it is very recent | 10 | Copies that were 1,500 commits old were refused |
+| Damage to a majority's stores gives no wrong answer | 18 | It refused 9 times, and otherwise had everything |
+| Nodes move into, out of and between stores | 22 | Nothing lost. So too in two runs that began on b3ee2c13, and got stores one by one or all at once |
+| Members are added, removed and replaced | 8 | Nothing lost |
+| A backup has all that was acknowledged before it | 7 | Each was restored and compared |
+| A salvage's verdict is true | 23 | The 10 that said `Complete` had everything, and the 8 that said `No gap` had a whole state. One said that writes were lost, and was not read. Two were given only stores, and refused. The script spoiled two |
+| A store's space stays bounded | 9, of load alone | With large values, and members away for 9 s, their sizes rose and fell, with no trend in runs of up to four minutes. The largest had 259 MB, for nine members |
+| The feed's prefixes and limits may change | 12 | See below |
+
+- In six further runs, a majority's stores were harmed 11 times under running nodes, and all were then killed. The cluster refused twice, and otherwise had everything.
+- Stores that were swapped between racks were refused. So were all directories that were put back beside a current store.
+- `harbor-audit local --stores` kept every promise on 7 nodes in cells of 3, with a tick and five episodes of lost stores (seed 771810, 41,282 acknowledged), and with `--hard` on 6 (seed 240012, 57,909).
+
+### The feed and tables
+| Check | Seen |
+|---|---|
+| Each line of the feed above, against the list and the other reader | None missing, doubled or out of order. In one run readers paused, little was kept, and the prefix was unwatched for moments: they met 42 gaps, and none was silent |
+| A copy of ten keys, kept through 13,839 random Redis commands on collections small and large | Equal to the cluster after each batch |
+| 39 snapshots during `FLUSHALL`, some with a kill | Each was empty, or said that it broke off |
+| 6,400 paged queries from Python, on indexes of awkward numbers, strings, bytes, times and lists | All as a sorted list gives them |
+| Four Python guests that wrote a table 7,952 times, while an index was built 46 times, with four kills and four restores. This build had no stores | 460 indexes agreed with their rows. A copy from the feed agreed after each fault, and each restore was a gap |
+| About 100 bad positions, flags, declarations, queries and paths of stores | None lost anything. The next list has what was unclear |
+
+### Left as it is
+- A salvage needs one data directory at least. Stores alone are refused, though they may hold every write.
+- A `store` inside a `data_dir` is refused by its path, so a symbolic link gets past that. A `store` that is a file gets only "File exists".
+- A query's value is not checked against the type of its field. `equal("1")` on an integer finds nothing, and a range below `"1"` finds every row.
+
+**Not tried:** power cuts and full disks, which only the tests on FUSE have; more than 12 nodes; several machines; stores with TLS; tables from Rust, beyond the audit; Pydantic's models; scans by prefix.
