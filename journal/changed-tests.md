@@ -691,6 +691,6 @@ The audit's `interrupted-change` sent SIGCONT to the commands that it ran again,
 | `a_role_is_the_same_in_every_database_but_that_a_writer_may_clear_a_cache` | As strict, for the new rule: one refusal became three, and the flush must take effect |
 | Stores among real processes | As strict. The test of defragmenting erases only the hub's directory, but the write has no other copy than the store's |
 | Stores in the simulator, but for the next row | As strict. Each deleted story of loans has one of stores, or needed a hub to write in a member's file. The count of copies no longer shows that members follow their store unasked |
-| `a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks`, and `..._its_disk` | Weaker. They took the writer's record of the last write. That is now the store's marks, which they leave. A test loses whole stores, but none loses their marks alone, beside a damaged last pack |
+| `a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks`, and `..._its_disk` | Weaker. They took the writer's record of the last write. That is now the store's marks, which they leave. Mended: `..._though_its_store_has_lost_its_marks` takes those, and the cluster must refuse |
 
 That reader changed `the_keys_that_nameless_parts_may_have_outlived_are_named`, now `..._are_set_aside`: it demands the same names, and that the values have moved. Nobody else has read that change.

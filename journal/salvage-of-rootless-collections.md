@@ -47,5 +47,6 @@ So nothing that is left says that it was removed from the first. The removal fro
 ## How we know
 `HARBOR_SALVAGE_SEEDS=800000..820000 cargo test -p harbor-stm --lib whichever_records -- --nocapture` runs seeds that had not been used before. No key is excused for being named.
 The test with many keys made 960,000 salvages, and none was wrong. It set aside 0.001%, 1.5% and 15% of the innocent values.
+The three tests of one collection made 3,243,520 salvages, and none was wrong.
 
 Two tests in `crates/harbor/tests/library/salvage.rs` damage real records, one for each bug. **Not tested:** a rootless collection beside saved tables, and the directory of an earlier release, which is imitated.
