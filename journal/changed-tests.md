@@ -694,3 +694,10 @@ The audit's `interrupted-change` sent SIGCONT to the commands that it ran again,
 | `a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks`, and `..._its_disk` | Weaker. They took the writer's record of the last write. That is now the store's marks, which they leave. Mended: `..._though_its_store_has_lost_its_marks` takes those, and the cluster must refuse |
 
 That reader changed `the_keys_that_nameless_parts_may_have_outlived_are_named`, now `..._are_set_aside`: it demands the same names, and that the values have moved. Nobody else has read that change.
+
+## Hunts that end
+| Test | Change | Strictness |
+|---|---|---|
+| The hunts in `planted.rs` | Once a seed has caught the bug, the other runs are called off. One had gone on for over seven minutes, and held up 15 tests that shared its threads | The same: a run that is called off never counts, and the seed must still pass without the bug |
+
+The two changes for tables, in `a_dropped_collection_leaves_no_part_even_if_all_nodes_crash` and `ten_times_the_undeclared_keys_take_ten_times_the_work`, have had a second reader, who found them as strict.

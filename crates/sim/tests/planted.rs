@@ -2,8 +2,11 @@
 //! Run with `--nocapture` to see which seed caught it, and how.
 
 use harbor_core::planted::Bug;
+use harbor_sim::Setup;
 use harbor_sim::random::{self, Skew};
 use rayon::prelude::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Far more than any bug needs, so that a change that shuffles the seeds' fates does not fail the test.
 const MOST_SEEDS: u64 = 20_000;
@@ -18,9 +21,14 @@ const NO_ORDER: &[&str] = &["no order explains what the Redis clients saw"];
 const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
 
 fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
+    let is_over = Arc::new(AtomicBool::new(false));
     let hunt = |seed| {
-        let failed = random::run(seed, skew, |setup| setup.settings.planted = Some(bug)).err();
-        failed.filter(|failed| signs.iter().any(|sign| failed.message.contains(sign)))
+        let plant =
+            |setup: &mut Setup| (setup.settings.planted, setup.is_called_off) = (Some(bug), is_over.clone());
+        let failed = random::run(seed, skew, plant).err()?;
+        // Only the first counts, since it calls off the others.
+        let shows_it = signs.iter().any(|sign| failed.message.contains(sign));
+        (shows_it && !is_over.swap(true, Ordering::SeqCst)).then_some(failed)
     };
     let can_show_it = |&seed: &u64| match bug {
         Bug::RerunHostedCall => random::has_procedures(seed),

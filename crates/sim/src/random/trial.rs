@@ -25,6 +25,8 @@ use harbor_core::client::Failure;
 use harbor_core::scan::Scan;
 use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// Under `naive`, n rivals for one object take n²/2 runs, which for thousands is hours of simulating. More than these,
@@ -54,6 +56,7 @@ pub(super) struct Trial {
     watcher: Watcher,
     /// What is submitted from this moment on must commit, within the bound on retries.
     calm_since: Time,
+    is_called_off: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -101,6 +104,7 @@ impl Trial {
                 Waiting::new(rng.fork(), value_bytes, plan::has_more_waiters(seed))
             }),
             mirrors: has_mirrors.then(|| Mirrors::new(&mut setup)),
+            is_called_off: setup.is_called_off.clone(),
             world: World::new(setup),
             traffic,
             chaos,
@@ -562,6 +566,7 @@ impl Trial {
             if self.world.now() >= end {
                 return false;
             }
+            assert!(!self.is_called_off.load(Ordering::Relaxed), "the run was called off");
             let pause_at = end.min(self.world.now() + interval).min(self.chaos.next_undo());
             if let Some(redis) = &mut self.redis {
                 redis.set_nodes(&self.world, &self.chaos.living());

@@ -7,6 +7,8 @@ use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{NodeId, Settings};
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -44,6 +46,8 @@ pub struct Setup {
     /// It shows why a seed fails, and is off because it prints so much; its cost was not measured. Turn it on for one
     /// seed. See `journal/simulator.md`.
     pub trace: bool,
+    /// Ends a random run early, as a failure. With a planted bug one may take many minutes, after another has caught that.
+    pub is_called_off: Arc<AtomicBool>,
 }
 
 impl Setup {
@@ -69,6 +73,7 @@ impl Setup {
             kept_threads: None,
             thorough: true,
             trace: std::env::var_os("HARBOR_TRACE").is_some(),
+            is_called_off: Arc::default(),
         }
     }
 
