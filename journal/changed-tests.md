@@ -700,4 +700,4 @@ That reader changed `the_keys_that_nameless_parts_may_have_outlived_are_named`, 
 |---|---|---|
 | The hunts in `planted.rs` | Once a seed has caught the bug, the other runs are called off. One had gone on for over seven minutes, and held up 15 tests that shared its threads | The same: a run that is called off never counts, and the seed must still pass without the bug |
 
-The two changes for tables, in `a_dropped_collection_leaves_no_part_even_if_all_nodes_crash` and `ten_times_the_undeclared_keys_take_ten_times_the_work`, have had a second reader, who found them as strict.
+The two changes for tables, in `a_dropped_collection_leaves_no_part_even_if_all_nodes_crash` and `ten_times_the_undeclared_keys_take_ten_times_the_work`, have had a second reader, who found them as strict. So has `the_keys_that_nameless_parts_may_have_outlived_are_set_aside`.

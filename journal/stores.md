@@ -71,6 +71,9 @@ The simulator runs the real code with stores in a part of all random runs, and l
 
 `crates/cli/tests/operate/stores/` has real processes, also on disks that forget what was not flushed. The audit's `lost-stores` and `workloads/stores-lost.toml` lose whole stores under load.
 
+With stores forced on, 1,600 further runs of four skews gave no loss and no wrong answer. One tripped a check, seed 2943 of the ordinary faults: a member that had long been caught up had its store emptied under it, and the check took it for one that had never caught up.
+By its trace that is the check's mistake, which knows damage only by the count of damaged batches. It is not mended.
+
 ## What we got wrong
 - A member called itself caught up before its bookmark was synced. The model showed it.
 - A pack was taken as sent only to the members that were counted. It is sent to the whole roster, since any of them may list it later.
