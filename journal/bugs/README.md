@@ -762,3 +762,4 @@ At e4d223f it was busy during the first two.
 | [2185](2185-application-may-not-clear-its-cache.md) | The user that `harbor init` makes for applications may not clear a cache | fixed |
 | [2200](2200-feed-denies-an-expiry.md) | The feed says that a key had not expired, if a collection takes its place | fixed |
 | [2201](2201-json-key-that-finds-no-row.md) | A key or a row that `TABLE.RANGE` gives is taken for another when it is given back | fixed |
+| [2230](2230-close-waits-behind-a-slow-drain.md) | Under TLS, a write counts twice if its client's close waits behind megabytes of pipeline | fixed |

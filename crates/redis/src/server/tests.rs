@@ -319,15 +319,30 @@ fn no_handshake_is_worked_out_on_a_loop() {
 /// The end of its pipeline finds no room to be decrypted, and its close lies behind that.
 #[test]
 fn a_close_under_tls_is_told_from_a_request_though_the_buffers_are_full() {
+    a_write_is_withdrawn_behind(limits::OWN_BUFFER_BYTES / 5, 0, |_| {});
+}
+
+/// Its pipeline waits in its own kernel, and its close behind that.
+#[test]
+fn a_close_under_tls_is_seen_behind_many_times_what_the_nodes_socket_holds() {
+    let narrow = |listener: &TcpListener| {
+        rustix::net::sockopt::set_socket_recv_buffer_size(listener, 48 << 10).unwrap()
+    };
+    a_write_is_withdrawn_behind(MIB / 2, 64 * MIB, narrow);
+}
+
+/// A client under TLS sends a write that must wait, and so many pings. Two seconds later it gives up.
+fn a_write_is_withdrawn_behind(pings: usize, room: usize, adjust: impl Fn(&TcpListener)) {
     use harbor::tls::rustls::{ClientConnection, StreamOwned};
     let dir = tempfile::tempdir().unwrap();
     let harbor = Harbor::open(dir.path().join("node")).unwrap();
     let mut config = harbor.config().clone();
     config.tls = Some(harbor::tls::generate(&config, dir.path()).unwrap());
     let (service, tls) = (Service::new(&harbor), harbor::tls::acceptor(&config, harbor.id()).unwrap());
-    let (buffers, strangers_buffers) = (Buffers::new(limits::OWN_BUFFER_BYTES, 0), Pool::new(MIB, 0));
+    let (buffers, strangers_buffers) = (Buffers::new(limits::OWN_BUFFER_BYTES, room), Pool::new(MIB, 0));
     let shared = Arc::new(Shared { service, tls, buffers, strangers_buffers });
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    adjust(&listener);
     let theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let stream = Arc::new(listener.accept().unwrap().0);
     stream.set_nonblocking(true).unwrap();
@@ -352,7 +367,7 @@ fn a_close_under_tls_is_told_from_a_request_though_the_buffers_are_full() {
     has_begun.recv().unwrap();
     client.write_all(b"INCR fees\r\n").unwrap();
     thread::sleep(Duration::from_millis(200));
-    client.write_all(&b"PING\r\n".repeat(limits::OWN_BUFFER_BYTES / 5)).unwrap();
+    client.write_all(&b"PING\r\n".repeat(pings)).unwrap();
     thread::sleep(Duration::from_secs(2));
     client.conn.send_close_notify();
     client.flush().and_then(|()| client.sock.shutdown(std::net::Shutdown::Write)).unwrap();

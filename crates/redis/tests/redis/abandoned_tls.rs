@@ -114,9 +114,16 @@ fn a_close_is_told_from_a_request_behind_more_than_the_node_decrypts() {
     sleep(NOTICE / 10);
     let padding = encode(&["EXISTS", &"x".repeat(8000)]);
     let pipeline = padding.repeat((DECRYPTED_AHEAD_BYTES + (40 << 10)) / padding.len());
+    // A burst may leave the kernel's window too narrow for the end, and no node can see a close that waits behind that.
+    let (start, end_of_pipeline) = pipeline.split_at(DECRYPTED_AHEAD_BYTES - (64 << 10));
     std::thread::scope(|scope| {
-        clients.iter_mut().for_each(|client| _ = scope.spawn(|| client.send(&pipeline)));
+        clients.iter_mut().for_each(|client| _ = scope.spawn(|| client.send(start)));
     });
+    sleep(NOTICE / 4);
+    for piece in end_of_pipeline.chunks(32 << 10) {
+        clients.iter_mut().for_each(|client| client.send(piece));
+        sleep(NOTICE / 10);
+    }
     sleep(NOTICE);
     let [impatient, sender] = clients.each_mut().map(|client| client.0.get_mut());
     impatient.conn.send_close_notify();

@@ -81,9 +81,10 @@ impl Socket<'_> {
         Ok(true)
     }
 
-    /// Decrypts the bytes that have `arrived`. Returns how many it has no room for, which is none once the client has closed.
+    /// Decrypts the bytes that have `arrived`, and those that this lets in: else a close would wait behind them, for one
+    /// look at each socket's worth. Returns how many it has no room for, which is none once the client has closed.
     pub(super) fn decrypt_ahead(&mut self, arrived: usize) -> usize {
-        let end = self.traffic + arrived;
+        let (mut end, enough) = (self.traffic + arrived, self.traffic + limits::DECRYPTED_AHEAD_BYTES);
         while self.traffic < end {
             let has_room = self.room.may_hold(Side::Input, self.room_for(self.given))
                 && self.ahead_bytes() < limits::DECRYPTED_AHEAD_BYTES;
@@ -99,6 +100,9 @@ impl Socket<'_> {
                     (self.failure, self.may_have_input) = (Some(error), true);
                     break;
                 }
+            }
+            if (end..enough).contains(&self.traffic) {
+                end = self.traffic + self.arrived().unwrap_or(0);
             }
         }
         0
