@@ -108,6 +108,8 @@ All verified, and none gave anything up. Waits are p50 / p99 in ms, with the cor
 | `shift-change` | 52 / 97 (2); 55 / 101 (7) | 58 / 104 (2); 56 / 95 (5) |
 | `shift-peak` | 56 / 304 (10); 62 / 149 (6); 59 / 155 (2) | 78 / 364 (18); 49 / 86 (0); 68 / 257 (4) |
 
+655bf4c5 took 110 and 112 µs a commit on the flat job, and 130, 144 and 142 on the peak.
+
 **That shows neither a regression nor a gain.** Whole runs of the two on one busy host are still wanted.
 
 ## Stability

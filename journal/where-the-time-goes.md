@@ -128,3 +128,24 @@ Two whole flat runs at d14b5085, with the thin link, on another such machine. [T
 | Idle cores, % | 37 | 36 to 39 | 65 to 68 |
 
 The bottleneck has moved to the hubs' processor time.
+
+## In turn with the baseline
+Release builds of b3ee2c13 and ceb36e66, and the floor, in three rounds on one such machine ([data](../results/main-job.csv)). All fifteen runs verified.
+For lack of time, b3ee2c13 ran only the flat job, and **its first run was short,** of 12 s after 4. That one wrote 819 MB/s, which the disk allows only in a burst, so it does not stand in for a whole run.
+
+| | Flat: b3ee2c13 | ceb36e66 | The floor | Peak: ceb36e66 | The floor |
+|---|--:|--:|--:|--:|--:|
+| p50, ms | 124; 7,704; 1,537 | 62; 54; 53 | 28 | 65; 57; 7,641 | 30; 28; 29 |
+| p99 | **211; none; 5,680** | **315; 80; 74** | 42; 41; 42 | **none; 181; none** | 62; 49; 52 |
+| The median second's p99 | 178; none; 2,333 | 83; 74; 73 | 42; 41; 42 | 144; 146; none | 53; 47; 51 |
+| Given up, % | 0; 20; 0 | 0 | 0 | 1.1; 0; 29 | 0 |
+| The log's mean, ms | 101; 419; 365 | 45; 32; 31 | 13 | 95; 31; 91 | 13 to 14 |
+| µs a commit | 136; 182; 145 | 139; 130; 128 | 73 to 75 | 154; 155; 204 | 95 to 101 |
+| Writes a second, in thousands | 63; 32; 38 | 11 | 11 to 12 | 12; 12; 9.9 | 11 |
+| MB a second | 819; 449; 561 | 401 to 402 | 378 to 379 | 447; 399; 277 | 378 to 379 |
+| Stolen, % | 0.1; 9.9; 0.2 | 3.2; 1.0; 0.1 | 0.1 to 0.2 | 0; 0; 11 | 1.7; 0.3; 0.6 |
+
+- **The flat job now holds its rate.** The third round is the only pair of whole runs on a quiet host: 5,680 ms against 74. That is 1.8 times the floor, so the required 1.5 is still missed.
+- **Its first run had two bad spells,** within seconds 5 to 20 and 35 to 45, with a second's p99 of up to 522 ms. The host took 3.2% of that run. We did not keep when, so it is only a likely cause.
+- **The peak is still at its edge.** Its one good run has 3.7 times the floor's p99. In the first, no second's p99 was over 193 ms until second 40, and then transactions were given up, with nothing stolen.
+  Its log was slower and wrote more than in the good run. We did not find whether that was cause or effect. The third lost 11% to the host, and was behind throughout.
