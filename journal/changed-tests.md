@@ -705,6 +705,8 @@ The two changes for tables, in `a_dropped_collection_leaves_no_part_even_if_all_
 ## A close behind a long pipeline
 | Test | Change | Strictness |
 |---|---|---|
-| `a_close_is_told_from_a_request_behind_more_than_the_node_decrypts` | It sends the same bytes, but the last 104 KiB in pieces. Once [2230](bugs/2230-close-waits-behind-a-slow-drain.md) was fixed it still failed 4 times of 72. In the two that we watched, the kernel's window had shrunk to 31 KB, so the close never left the client, and no node could have seen it | The same checks. It failed 40 times of 40 without the fix of 2184, and passed 200 of 200 with it |
+| `a_close_is_told_from_a_request_behind_more_than_the_node_decrypts` | It sends the same bytes, but the last 104 KiB in pieces. Once [2230](bugs/2230-close-waits-behind-a-slow-drain.md) was fixed it still failed 4 times of 72. In the two that we watched, the kernel's window had shrunk to 31 KB, so the close never left the client, and no node could have seen it | The same checks. It failed 40 times of 40 without the fix of 2184, and passed 200 of 200 with it. It gives the node 1.3 s longer, so it seldom shows 2230, which has a test of its own |
+
+A second reader found this change as strict, taken with that test. The same goes for the hunts that end, the audit's SIGCONT, and `kept_by_an_old_root`.
 
 The new test of full disks with stores was changed before it landed. It has 9 nodes for 7, since with uneven disks a minority's filled first. And it demands a third of what own files take, where it had demanded half and passed by 51 values to 48. That is weaker, but the faults that it found gave 0 and 18.

@@ -1,6 +1,6 @@
 # Lending segments to the hub
 
-[Stores](stores.md) have replaced lending. Its code and tests are in b3ee2c13, and what it wrote is still read.
+[Stores](stores.md) have replaced lending. Its own files are in [a patch](../experiments/lending/lending.patch), the whole of it is in b3ee2c13, and what it wrote is still read.
 
 **Decision.** Where a cell shares a device, each member *lends* its open segment to its hub. In one *round* the hub writes a record to every member's own file, flushes once, and leaves each a *receipt*.
 The quorum, k, and what each directory holds are as before. It replaces the staging of [shared flushes](shared-flushes.md), under the same setting, `shared_flushes`, which is on from 100 nodes a machine.
