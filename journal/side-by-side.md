@@ -54,3 +54,6 @@ The load reached 335.
 ## Wrong guesses
 - That the programs on real time were the bulk of the time, and had to overlap. Together they take 16 minutes even under that load.
 - That a lack of cores fails no test, as [an earlier trial](steady-tests.md) had found.
+
+## Whole runs
+From a fresh clone on 32 cores, with other work beside it: 1,091 s at a4ad3b85, and 877 s at b66da2bf, which [calls off a hunt's other runs](changed-tests.md#hunts-that-end). They took 18,600 and 16,600 core-seconds. Both failed one test, which had found [a bug](bugs/2230-close-waits-behind-a-slow-drain.md).

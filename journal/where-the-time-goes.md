@@ -145,7 +145,7 @@ For lack of time, b3ee2c13 ran only the flat job, and **its first run was short,
 | MB a second | 819; 449; 561 | 401 to 402 | 378 to 379 | 447; 399; 277 | 378 to 379 |
 | Stolen, % | 0.1; 9.9; 0.2 | 3.2; 1.0; 0.1 | 0.1 to 0.2 | 0; 0; 11 | 1.7; 0.3; 0.6 |
 
-- **The flat job now holds its rate.** The third round is the only pair of whole runs on a quiet host: 5,680 ms against 74. That is 1.8 times the floor, so the required 1.5 is still missed.
+- **The flat job now holds its rate.** The third round is the only pair of whole runs on a quiet host: 5,680 ms against 74. That is 1.8 times the floor, so the aim of 1.25 times is still missed.
 - **Its first run had two bad spells,** within seconds 5 to 20 and 35 to 45, with a second's p99 of up to 522 ms. The host took 3.2% of that run. We did not keep when, so it is only a likely cause.
 - **The peak is still at its edge.** Its one good run has 3.7 times the floor's p99. In the first, no second's p99 was over 193 ms until second 40, and then transactions were given up, with nothing stolen.
   Its log was slower and wrote more than in the good run. We did not find whether that was cause or effect. The third lost 11% to the host, and was behind throughout.
