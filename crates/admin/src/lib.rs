@@ -5,4 +5,6 @@
 pub mod cluster;
 pub mod progress;
 
-pub use harbor::http::{Client, UPLOT_CSS, UPLOT_JS, backup, feed, monitor, runtime, server, words};
+pub use harbor::http::{
+    Client, UPLOT_CSS, UPLOT_JS, backup, feed, following, monitor, runtime, server, words,
+};

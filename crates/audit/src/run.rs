@@ -81,6 +81,9 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
     let play = || {
         injector.recover()?;
         guests::harm_during(&mut guests, &load, Rng::with_seed(!plan.seed), || {
+            if plan.clients.mirrors > 0 {
+                return injector.play_beside_a_backup(&plan.episodes);
+            }
             plan.episodes.iter().try_for_each(|&episode| injector.play(episode))
         })?;
         // Time for each client to find out that its connection is to a node's earlier life.

@@ -2,8 +2,12 @@
 
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
+use crate::backup::archive::follower;
 use crate::backup::order::RestoreOrder;
-use crate::backup::{Contents, Restore, RestoreMode, Restored, attempt, restore, save, tables};
+use crate::backup::{
+    Contents, Excerpt, Following, FollowingNews, Restore, RestoreMode, Restored, attempt, restore, save,
+    tables,
+};
 use crate::config::NodeConfig;
 use crate::error::{Error, Result};
 use crate::feed::{Policy, policy};
@@ -141,6 +145,43 @@ impl<'a> Admin<'a> {
         save::save(self.0, file.as_ref())
     }
 
+    /// Keeps an [`Archive`](crate::backup::Archive) in `dir`, with every state that the cluster has from now on. It blocks until
+    /// `tell` returns false, or this node stops. A later call goes on with no gap, if the feed still has the changes since.
+    ///
+    /// From the first call the cluster logs each write twice, until [`Admin::stop_following`]. A guest cannot do this.
+    ///
+    /// ```
+    /// use harbor::backup::{Archive, Excerpt, Following, FollowingNews, RestoreMode, RestorePoint};
+    ///
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let (harbor, dir) = (harbor::Harbor::open(dir.path().join("node"))?, &dir.path().join("archive"));
+    /// let admin = harbor.admin();
+    /// admin.follow_backup(dir, Following::default(), |it| !matches!(it, FollowingNews::Saved(..)))?;
+    /// harbor.atomically(|tx| tx.set_raw("berth:1", "Aurora"))?;
+    /// let good = harbor.feed_position()?;
+    /// harbor.atomically(|tx| tx.set_raw("berth:1", "a mistake"))?;
+    /// admin.follow_backup(dir, Following::default(), |it| !matches!(it, FollowingNews::Followed(at) if at >= good))?;
+    ///
+    /// let berths = Excerpt::of_archive(&Archive::open(dir)?, RestorePoint::Position(good))?.only("berth:")?;
+    /// admin.restore_excerpt(&berths, RestoreMode::Exact)?;
+    /// assert_eq!(harbor.atomically(|tx| tx.get_raw("berth:1"))?.as_deref(), Some(&b"Aurora"[..]));
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn follow_backup(
+        self,
+        dir: impl AsRef<Path>,
+        how: Following,
+        tell: impl FnMut(FollowingNews) -> bool,
+    ) -> Result<()> {
+        crate::body::nesting::may_block()?;
+        follower::follow(self.0, dir.as_ref(), how, tell)
+    }
+
+    /// Has the cluster keep no more changes for [`Admin::follow_backup`]. One that still runs fails.
+    pub fn stop_following(self) -> Result<()> {
+        policy::change(self.0, |policy| policy.keeps_patches = false).map(drop)
+    }
+
     /// Saves the tables that this node has in memory to a new file, for a [`salvage`](crate::salvage). It needs no other
     /// node, and changes nothing. When too many disks are gone they are the only copy, so call it on every node that
     /// still runs, before any is stopped. Most nodes have none: it then returns false, and makes no file.
@@ -160,6 +201,11 @@ impl<'a> Admin<'a> {
     /// If it is interrupted, clients stay shut out until it is called again, or [aborted](Admin::abort_restore).
     pub fn restore_backup_as(self, file: impl AsRef<Path>, mode: RestoreMode) -> Result<Restored> {
         restore::restore_file(self.0, file.as_ref(), mode)
+    }
+
+    /// The same for a moment in an archive, or for one prefix. All clients are refused meanwhile, even those of other keys.
+    pub fn restore_excerpt(self, excerpt: &Excerpt, mode: RestoreMode) -> Result<Restored> {
+        restore::restore_excerpt(self.0, excerpt, mode)
     }
 
     /// Hands the bytes of a backup file to `sink`, as fast as it takes them, and stops if it fails. If the cluster

@@ -60,6 +60,7 @@ macro_rules! caught {
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
             | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
+            | Bug::KeepNoPatchOfDeletion
             | Bug::SkipStripe | Bug::LeaveOldIndexEntry
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };
@@ -109,6 +110,11 @@ fn losing_a_wake_up() {
     for bug in [Bug::LoseWatchedCopy, Bug::WakeOnlyOne, Bug::SleepThroughLostSession] {
         is_caught(bug, Skew::Waiting, &["a wake-up is lost"]);
     }
+}
+
+#[test]
+fn keeping_no_patch_of_a_deletion() {
+    is_caught(Bug::KeepNoPatchOfDeletion, Skew::Feed, &["a mirror is wrong"]);
 }
 
 #[test]

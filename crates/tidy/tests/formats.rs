@@ -15,9 +15,11 @@ const STORED: [(&str, &[&str]); 3] = [
             "Head",
             "LogMarks",
             "NoteSubject",
+            "NotedCommit",
             "OldClusterEntry",
             "OldRaftFile",
             "PackHead",
+            "Patch",
             "RaftFile",
             "RaftLog",
             "RaftLog29",
@@ -25,7 +27,7 @@ const STORED: [(&str, &[&str]); 3] = [
             "StoreMark",
         ],
     ),
-    ("harbor", &["Frame", "Header", "KeyNote", "NodeHeader", "Receipt", "Schema", "Tally"]),
+    ("harbor", &["ChangesHead", "Frame", "Header", "KeyNote", "NodeHeader", "Receipt", "Schema", "Tally"]),
     ("redis", &["Reply"]),
 ];
 

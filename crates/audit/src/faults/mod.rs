@@ -3,6 +3,7 @@
 //! The budget is the first promise's: between two moments at which `harbor status` shows every node up, the
 //! disks of at most the largest minority are harmed. A store counts for all its members. Anything else may happen to any number of nodes.
 
+mod archive;
 mod disk;
 mod episodes;
 mod hardware;

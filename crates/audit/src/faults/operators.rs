@@ -166,7 +166,7 @@ impl FaultInjector<'_> {
     }
 
     /// A new one, of one node.
-    fn on_spare_cluster<T>(&self, work: impl FnOnce(&Cluster) -> Result<T>) -> Result<T> {
+    pub(super) fn on_spare_cluster<T>(&self, work: impl FnOnce(&Cluster) -> Result<T>) -> Result<T> {
         let dir = self.cluster.dir.join("spare");
         disk::wipe(&dir)?;
         work(&Cluster::up(&self.cluster.program, &dir, "--nodes 1", None)?)

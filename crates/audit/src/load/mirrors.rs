@@ -56,7 +56,7 @@ impl Load {
         })
     }
 
-    fn present_position(&self) -> Result<String> {
+    pub fn present_position(&self) -> Result<String> {
         let (mut mirror, deadline) = (Mirror::new(self, "$"), self.now() + self.timeout);
         while !mirror.read_page()? {
             ensure!(self.now() < deadline, "no node tells the feed's position");

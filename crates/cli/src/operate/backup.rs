@@ -1,28 +1,55 @@
 //! `harbor backup` and `harbor restore`
 
-use super::Dir;
-use anyhow::{Context, Result};
-use harbor::backup::{Contents, RestoreMode, verify};
+use super::{Dir, show};
+use anyhow::{Context, Result, ensure};
+use harbor::backup::{Archive, Contents, Excerpt, Following, FollowingNews, RestoreMode, RestorePoint};
 use harbor_admin::backup::{self, SaveProgress};
-use harbor_admin::progress;
-use harbor_admin::words::count;
+use harbor_admin::feed::{self, FeedOrder};
+use harbor_admin::words::{count, parse_key};
+use harbor_admin::{following, progress};
 use indicatif::HumanBytes;
-use std::path::PathBuf;
+use std::io::Write;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// Replaced only once the new backup is complete
-    file: PathBuf,
+    /// Replaced only once the new backup is complete. With --follow, a directory
+    #[arg(required_unless_present = "stop_following")]
+    file: Option<PathBuf>,
     #[command(flatten)]
     dir: Dir,
+    /// Keep running, and save every commit, so that any moment can be restored. Run it again to go on
+    // It loses a second of commits, and not a day's. It is off because the cluster then logs each write twice. Give it where
+    // last night's state is not good enough. See journal/restoring-to-a-moment.md.
+    #[arg(long)]
+    follow: bool,
+    /// Take a full backup so often [default: a day]
+    #[arg(long, value_name = "SECONDS", requires = "follow")]
+    full_every_s: Option<NonZeroU32>,
+    /// Keep so many full backups, and the changes since the oldest [default: all]
+    #[arg(long, value_name = "COUNT", requires = "follow")]
+    keep: Option<NonZeroUsize>,
+    /// Have the cluster keep no more changes for --follow
+    #[arg(long, conflicts_with_all = ["file", "follow"])]
+    stop_following: bool,
 }
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
+    /// A backup, or the directory of `harbor backup --follow`
     #[arg(required_unless_present = "abort")]
     file: Option<PathBuf>,
     #[command(flatten)]
     dir: Dir,
+    /// The state to restore from such a directory: a time such as 2027-01-10T08:30:00Z, Unix milliseconds, or a position
+    /// that `harbor changes` has printed [default: latest]
+    #[arg(long, value_name = "MOMENT")]
+    to: Option<RestorePoint>,
+    /// Restore only the keys with this prefix. With --exact, delete only such keys. \xNN is a byte
+    #[arg(long)]
+    prefix: Option<String>,
     /// Only check that the file is complete and undamaged; this needs no cluster
     #[arg(long)]
     check: bool,
@@ -37,12 +64,23 @@ pub struct RestoreArgs {
     #[arg(long, conflicts_with = "check")]
     overwrite: bool,
     /// Give up an unfinished restore, and let clients in to whatever it has written so far
-    #[arg(long, conflicts_with_all = ["file", "check", "exact", "overwrite"])]
+    #[arg(long, conflicts_with_all = ["file", "check", "exact", "overwrite", "to", "prefix"])]
     abort: bool,
 }
 
 pub fn save(args: BackupArgs) -> Result<()> {
     let cluster = super::open(&args.dir)?;
+    let Some(file) = &args.file else {
+        let order = FeedOrder { keeps_patches: Some(false), ..FeedOrder::default() };
+        cluster.block_on(feed::order(cluster.client(), &order))?;
+        return show("The cluster keeps no more changes for backups.");
+    };
+    if args.follow {
+        let mut how = Following::default();
+        how.full_every = args.full_every_s.map_or(how.full_every, |it| Duration::from_secs(it.get().into()));
+        how.keep = args.keep;
+        return follow(&args.dir, file, how);
+    }
     let bar = progress::bytes("backing up", None);
     let show = move |progress: SaveProgress| match progress {
         SaveProgress::Received(bytes) => bar.inc(bytes),
@@ -51,18 +89,80 @@ pub fn save(args: BackupArgs) -> Result<()> {
             bar.reset();
         }
     };
-    let saved = cluster.block_on(backup::save(cluster.client(), &args.file, show));
+    let saved = cluster.block_on(backup::save(cluster.client(), file, show));
     let contents = saved.context("no backup was taken, and nothing was replaced")?;
-    println!("Saved {} to {}.", describe(contents), args.file.display());
+    println!("Saved {} to {}.", describe(contents), file.display());
     Ok(())
+}
+
+/// It ends only with a signal, or with an error that no wait would mend.
+fn follow(cluster_dir: &Dir, archive: &Path, how: Following) -> Result<()> {
+    let mut last_excuse = None;
+    // A backup must go on though nobody reads this.
+    let say = |news: String| _ = writeln!(std::io::stdout(), "{news}");
+    loop {
+        let (cluster, mut is_following) = (super::open(cluster_dir)?, false);
+        let mut tell = |progress| {
+            match progress {
+                FollowingNews::Followed(position) if !is_following => {
+                    (is_following, last_excuse) = (true, None);
+                    say(format!("Following, at position {position}."))
+                }
+                FollowingNews::Saved(state, contents) => {
+                    say(format!("Saved {} as of {state}.", describe(contents)))
+                }
+                FollowingNews::Gap(state) => say(format!(
+                    "The cluster has dropped the changes after {state}, so no later moment can be restored until the next \
+                     full backup, which begins now. `harbor feed --keep-mb` keeps more."
+                )),
+                FollowingNews::Waiting(why) => {
+                    is_following = false;
+                    if last_excuse.as_ref() != Some(&why) {
+                        say(format!("Trying again: {}.", last_excuse.insert(why)));
+                    }
+                    // It runs for months, in which all members may be replaced.
+                    return super::open(cluster_dir)
+                        .ok()
+                        .is_none_or(|now| now.client().nodes() == cluster.client().nodes());
+                }
+                _ => {}
+            }
+            true
+        };
+        match following::follow(cluster.client(), archive, how, &mut tell) {
+            Err(harbor::Error::BackupInterrupted(why)) => _ = tell(FollowingNews::Waiting(why)),
+            ended => ended?,
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
 }
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
     let Some(file) = &args.file else { return abort(&args.dir) };
+    if file.is_dir() && args.check && args.to.is_none() && args.prefix.is_none() {
+        let spans = Archive::open(file)?.verify()?;
+        println!("{} is intact, and has every state", file.display());
+        return spans
+            .iter()
+            .try_for_each(|span| show(format_args!("  from {} to {}", span.start(), span.end())));
+    }
     // The whole file first: damage at its end must not leave half of it in the cluster.
-    let contents = verify(file)?;
+    let whole = if file.is_dir() {
+        Excerpt::of_archive(&Archive::open(file)?, args.to.unwrap_or(RestorePoint::Latest))?
+    } else {
+        ensure!(
+            args.to.is_none(),
+            "--to needs the directory of `harbor backup --follow`, and {} is none",
+            file.display()
+        );
+        Excerpt::of_file(file)?
+    };
+    let excerpt = if let Some(prefix) = &args.prefix { whole.only(parse_key(prefix))? } else { whole };
+    let contents = excerpt.contents();
+    let moment = excerpt.milestone().filter(|_| file.is_dir());
+    let described = describe(contents) + &moment.map_or(String::new(), |it| format!(" as of {it}"));
     if args.check {
-        println!("{} is intact, and holds {}.", file.display(), describe(contents));
+        println!("{} is intact, and holds {described}.", file.display());
         return Ok(());
     }
     let cluster = super::open(&args.dir)?;
@@ -73,9 +173,11 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         RestoreArgs { overwrite: true, .. } => RestoreMode::Overwrite,
         _ => RestoreMode::IntoEmpty,
     };
-    let restored = cluster.block_on(backup::restore(cluster.client(), file, contents, mode, show))?;
-    println!("Restored {}.", describe(contents));
-    if restored.kept_keys > 0 {
+    let restored = cluster.block_on(backup::restore(cluster.client(), &excerpt, mode, show))?;
+    println!("Restored {described}.");
+    if args.prefix.is_some() {
+        println!("No key with another prefix was changed.");
+    } else if restored.kept_keys > 0 {
         println!(
             "Kept {} that the backup lacks, so the cluster now holds a mix of two states: an index may disagree with its \
              records. For exactly the backup's state, restore with --exact, which deletes what was kept.",

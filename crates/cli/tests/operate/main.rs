@@ -3,6 +3,7 @@
 
 mod abandoned;
 mod advice;
+mod archive;
 mod backup;
 mod clocks;
 mod cluster;

@@ -142,7 +142,8 @@ impl Epochs {
 
     /// Whether the open epoch has room for these writes and notes. If not, it makes sure that a later one will.
     pub fn make_room(&mut self, writes: &[(ObjectId, Value)], notes: &[u8]) -> bool {
-        let bytes = notes.len() + writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
+        let written = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
+        let bytes = notes.len() + (written << u8::from(self.view.feed.policy.keeps_patches));
         let is_heavy = |brake: &Brake| bytes - writes.len() * WRITE_BYTES > brake.light_bytes;
         let Some(brake) = self.brake.filter(is_heavy) else { return self.make_room_for(bytes) };
         if self.watermark < self.last_braked && self.last_braked < self.open {

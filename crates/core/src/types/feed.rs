@@ -4,6 +4,7 @@
 
 use super::client::{MAX_RECORD_BYTES, Objects};
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT, ObjectId, Value};
+use super::patch::{Patch, as_bytes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -22,6 +23,8 @@ pub struct FeedPolicy {
     /// A change is dropped once it is older than this, or once the newer ones take so many bytes.
     pub keep_ms: u64,
     pub keep_bytes: u64,
+    /// Whether every write is kept as it is stored, for a backup that follows the feed.
+    pub keeps_patches: bool,
 }
 
 /// The feed as one view has it. A change of the policy takes a view, so each prefix has an exact start.
@@ -32,6 +35,8 @@ pub struct Feed {
     pub policy: FeedPolicy,
     /// The first epoch of each prefix. One that is missing begins with this view.
     pub(crate) since: Vec<(Vec<u8>, Epoch)>,
+    /// The same for the patches.
+    pub(crate) patches_since: Option<Epoch>,
     /// The cluster's id. Whatever may lose a commit makes a new cluster.
     pub(crate) era: Incarnation,
 }
@@ -63,6 +68,20 @@ pub enum NoteSubject<'a> {
     Everything,
     /// For every reader too: anything may have changed, and nothing says how.
     Unknown,
+    /// All the record's writes, each as a [patch](super::patch). Only the first note counts as such, since the hub puts its own there.
+    Patches,
+    /// A message to this channel.
+    Channel(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+}
+
+/// Which notes a reader gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedTopic {
+    /// The changes to the names with this prefix.
+    Names(Value),
+    Patches,
+    /// The messages to the channels with this prefix.
+    Channels(Value),
 }
 
 /// Notes, end to end: each a [`NoteSubject`], and bytes that only the driver reads.
@@ -128,23 +147,29 @@ impl FeedPolicy {
 impl Default for FeedPolicy {
     fn default() -> FeedPolicy {
         let keep_ms = Duration::from_hours(24).as_millis() as u64;
-        FeedPolicy { prefixes: BTreeSet::new(), keep_ms, keep_bytes: 256 << 20 }
+        FeedPolicy { prefixes: BTreeSet::new(), keep_ms, keep_bytes: 256 << 20, keeps_patches: false }
     }
 }
 
 impl Feed {
     pub(crate) fn is_on(&self) -> bool {
-        !self.policy.prefixes.is_empty()
+        !self.policy.prefixes.is_empty() || self.policy.keeps_patches
     }
 
     pub(crate) fn prefixes(&self) -> Prefixes {
         Prefixes::new(self.policy.prefixes.iter().cloned())
     }
 
-    /// From which epoch on all names with this prefix have been watched. `opening` is the view's first.
-    pub(crate) fn start_of(&self, prefix: &[u8], opening: Epoch) -> Option<Epoch> {
-        let covering = self.policy.prefixes.iter().filter(|watched| prefix.starts_with(watched));
-        covering.map(|watched| self.since(watched).unwrap_or(opening)).min()
+    /// From which epoch on all of the topic has been noted. `opening` is the view's first.
+    pub(crate) fn start_of(&self, topic: &FeedTopic, opening: Epoch) -> Option<Epoch> {
+        match topic {
+            FeedTopic::Names(prefix) => {
+                let covering = self.policy.prefixes.iter().filter(|watched| prefix.starts_with(watched));
+                covering.map(|watched| self.since(watched).unwrap_or(opening)).min()
+            }
+            FeedTopic::Patches => self.policy.keeps_patches.then(|| self.patches_since.unwrap_or(opening)),
+            FeedTopic::Channels(_) => Some(Epoch(0)),
+        }
     }
 
     fn since(&self, watched: &[u8]) -> Option<Epoch> {
@@ -176,7 +201,10 @@ impl FeedOrders {
     pub fn begin_view(&mut self, era: Incarnation, opened: Option<Epoch>) {
         let kept = self.in_view.policy.prefixes.intersection(&self.policy.prefixes);
         let since = kept.filter_map(|it| Some((it.clone(), self.in_view.since(it).or(opened)?))).collect();
-        self.in_view = Feed { revision: self.revision, policy: self.policy.clone(), since, era };
+        let keeps_patches = self.in_view.policy.keeps_patches && self.policy.keeps_patches;
+        let patches_since = self.in_view.patches_since.or(opened).filter(|_| keeps_patches);
+        self.in_view =
+            Feed { revision: self.revision, policy: self.policy.clone(), since, patches_since, era };
     }
 }
 
@@ -231,11 +259,28 @@ impl Notes {
         })
     }
 
-    /// Those that concern the reader of a prefix.
-    pub(crate) fn for_reader(notes: &Value, prefix: &[u8]) -> Value {
-        let concerns = |(subject, _): &(NoteSubject, &[u8])| match subject {
-            NoteSubject::Name(name) => name.starts_with(prefix),
-            NoteSubject::Everything | NoteSubject::Unknown => true,
+    /// A record's notes, after one with the patches of its writes. No limit applies to that.
+    pub(crate) fn after_patches<'a>(patches: impl Iterator<Item = Patch<'a>>, notes: &[u8]) -> Value {
+        let body =
+            patches.fold(Vec::new(), |body, it| postcard::to_extend(&it, body).expect("a vector grows"));
+        let head = postcard::to_stdvec(&(NoteSubject::Patches, body.len())).expect("a vector grows");
+        [&head, &body, notes].concat()[..].into()
+    }
+
+    /// Those that concern the reader of a topic.
+    pub(crate) fn for_reader(notes: &Value, topic: &FeedTopic) -> Value {
+        if *topic == FeedTopic::Patches {
+            return match postcard::take_from_bytes::<(NoteSubject, &[u8])>(notes) {
+                Ok(((NoteSubject::Patches, _), [])) => notes.clone(),
+                Ok(((NoteSubject::Patches, _), rest)) => notes[..notes.len() - rest.len()].into(),
+                _ => Value::ABSENT,
+            };
+        }
+        let concerns = |(subject, _): &(NoteSubject, &[u8])| match (subject, topic) {
+            (NoteSubject::Name(name), FeedTopic::Names(prefix))
+            | (NoteSubject::Channel(name), FeedTopic::Channels(prefix)) => name.starts_with(prefix),
+            (NoteSubject::Everything | NoteSubject::Unknown, FeedTopic::Names(_)) => true,
+            _ => false,
         };
         if Notes::read(notes).all(|note| concerns(&note)) {
             return notes.clone();
@@ -246,8 +291,19 @@ impl Notes {
     }
 }
 
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
+impl FeedTopic {
+    pub fn prefix(&self) -> &[u8] {
+        match self {
+            FeedTopic::Names(prefix) | FeedTopic::Channels(prefix) => prefix,
+            FeedTopic::Patches => &[],
+        }
+    }
+}
+
+impl FeedPosition {
+    pub fn is_of_same_cluster(self, other: FeedPosition) -> bool {
+        self.era == other.era
+    }
 }
 
 impl fmt::Display for FeedPosition {
@@ -298,7 +354,7 @@ mod tests {
             let prefixes = prefixes.iter().map(|prefix| prefix.as_bytes().into()).collect();
             orders.take(revision, FeedPolicy { prefixes, ..FeedPolicy::default() });
             orders.begin_view(Incarnation(1), opened.map(Epoch));
-            orders.in_view.start_of(b"berth:7", Epoch(100)).map(|epoch| epoch.0)
+            orders.in_view.start_of(&FeedTopic::Names(b"berth:7"[..].into()), Epoch(100)).map(|epoch| epoch.0)
         };
         assert_eq!(order(1, &["berth:"], Some(5)), Some(100));
         assert_eq!(order(1, &[], None), Some(100), "a late copy has counted");
@@ -309,12 +365,22 @@ mod tests {
     }
 
     #[test]
+    fn patches_that_a_writer_has_forged_reach_nobody() {
+        let mut forged = Notes::default();
+        forged.add(NoteSubject::Patches, b"forged");
+        let notes = Notes::after_patches(std::iter::empty(), &forged.into_value());
+        let read = Notes::for_reader(&notes, &FeedTopic::Patches);
+        assert_eq!(Vec::from_iter(Notes::read(&read)), [(NoteSubject::Patches, &[][..])]);
+    }
+
+    #[test]
     fn garbled_notes_say_that_anything_may_have_changed() {
         let mut notes = Notes::default();
         notes.add(NoteSubject::Name(b"crane"), b"up");
         let whole = notes.into_value();
-        assert_eq!(Notes::for_reader(&whole, b"berth"), Value::ABSENT);
-        let cut = Notes::for_reader(&whole[..whole.len() - 1].into(), b"berth");
+        let berths = FeedTopic::Names(b"berth"[..].into());
+        assert_eq!(Notes::for_reader(&whole, &berths), Value::ABSENT);
+        let cut = Notes::for_reader(&whole[..whole.len() - 1].into(), &berths);
         assert_eq!(Vec::from_iter(Notes::read(&cut)), [(NoteSubject::Unknown, &[][..])]);
     }
 }

@@ -23,6 +23,8 @@ pub struct Appraiser {
     /// Whether a walk for the names that begin with a prefix, which comes last, needs this object.
     pub is_named: fn(ObjectId, &[u8], &[u8]) -> bool,
     pub describe: Describer,
+    /// How many of a value's last bytes a backup has just as they are.
+    pub steady_bytes: fn(&[u8]) -> usize,
 }
 
 /// The secrets by which the driver gives objects their ids.
@@ -62,6 +64,7 @@ impl Default for Appraiser {
             expire: |_, _| None,
             is_named: |object, _, prefix| object.0.to_be_bytes().starts_with(prefix),
             describe: |_, _, _, notes| notes.add(NoteSubject::Unknown, &[]),
+            steady_bytes: <[u8]>::len,
         }
     }
 }

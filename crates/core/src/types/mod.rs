@@ -14,6 +14,7 @@ pub(crate) mod membership;
 pub mod memory;
 pub(crate) mod messages;
 pub(crate) mod packet;
+pub mod patch;
 pub(crate) mod path;
 pub mod planted;
 pub(crate) mod prefetch;

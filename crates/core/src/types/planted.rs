@@ -85,6 +85,7 @@ pub enum Bug {
     DropChangesWithoutFloor,
     /// Objects leave a hub without its stamp.
     LeaveUnstamped,
+    KeepNoPatchOfDeletion,
     // Links
     NeverSplit,
     // Guests

@@ -1,6 +1,6 @@
 //! A scan, as its caller sees it.
 
-use super::feed::{FeedPage, FeedPosition};
+use super::feed::{FeedPage, FeedPosition, FeedTopic};
 use super::ids::{Epoch, ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +23,9 @@ pub enum Scan {
     Count,
     /// Like `Count`, but that state is kept. The page's cursor is for `SnapshotFrom`.
     Survey,
-    /// No objects, but the next commits that concern a prefix. It waits a while for one. Without a position it only tells the
+    /// No objects, but the next commits that concern a topic. It waits a while for one. Without a position it only tells the
     /// present one.
-    Changes { prefix: Value, after: Option<FeedPosition> },
+    Changes { topic: FeedTopic, after: Option<FeedPosition> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

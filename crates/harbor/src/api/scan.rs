@@ -189,6 +189,13 @@ impl Harbor {
         Ok(Page { entries: listing.entries(&self.runtime().hasher, &page)?, cursor: page.cursor })
     }
 
+    /// All that is stored with this prefix, and perhaps more.
+    pub(crate) fn stored_page(&self, prefix: &[u8], cursor: u64, count: usize) -> Result<Page> {
+        let scan = Scan::ByPrefix { prefix: prefix.into(), cursor, of_snapshot: false };
+        let page = self.page(scan, count, Listing::Everything)?;
+        Ok(Page { entries: Listing::Everything.entries(&self.runtime().hasher, &page)?, cursor: page.cursor })
+    }
+
     pub(super) fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
         nesting::may_block().and(self.node().check_process())?;
         if matches!(listing, Listing::Everything) {

@@ -7,7 +7,7 @@
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 //! Full disks refuse its data, but not its end.
 
-use super::existing::{RestoreMode, clear, count_live, stored_pages};
+use super::existing::{RestoreMode, clear, clear_prefix, count_live, stored_pages};
 use super::file::Contents;
 use super::held_back;
 use super::order::RestoreOrder;
@@ -35,7 +35,7 @@ use std::collections::BTreeSet;
 pub(crate) struct Attempt {
     /// That of its marker.
     salt: u64,
-    /// Whether the cluster is known to have held no key when the loading began.
+    /// Whether the cluster is known to have held no key when the loading began, or none with the backup's prefix.
     pub began_empty: bool,
 }
 
@@ -135,14 +135,20 @@ pub(crate) fn withheld(entry: &Entry) -> Entry {
 
 impl Attempt {
     /// Shuts all clients out. An unfinished attempt at the same backup goes on, unless only one of the two deletes keys.
+    ///
+    /// A backup of one prefix takes the place of no other, whose keys it would leave half written.
     pub fn begin(
         harbor: &Harbor,
-        backup: u64,
+        (backup, prefix): (u64, Option<&[u8]>),
         mode: RestoreMode,
         order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
         refuse_in_guest(harbor)?;
-        let claim = move |tx: &mut Tx| claim(tx, backup, mode, order);
+        let is_partial = prefix.is_some();
+        let claim = move |tx: &mut Tx| match read_marker(tx)? {
+            Some(other) if is_partial && other.backup != backup => Ok(Err(Obstacle::AnotherRestore)),
+            _ => claim(tx, backup, mode, order),
+        };
         let salt = match Marker::transaction(harbor, Mode::Write).bringing_data().run(claim)? {
             Ok(salt) => salt,
             Err(obstacle) => return Ok(Err(obstacle)),
@@ -150,7 +156,8 @@ impl Attempt {
         announce(harbor)?;
         // Once this has committed, the views before the announcement are over.
         let mut marker = Marker::transaction(harbor, Mode::Write).run(read_marker)?;
-        if let Some(closing) = marker.filter(|it| (it.salt, it.phase) == (salt, Phase::ClosingToClear)) {
+        let closing = marker.filter(|it| (it.salt, it.phase) == (salt, Phase::ClosingToClear));
+        if let Some(closing) = closing {
             marker = closing.advance(harbor, Some(Phase::Clearing))?;
         }
         let marker = marker.filter(|marker| marker.salt == salt).ok_or(Error::RestoreEnded)?;
@@ -162,7 +169,14 @@ impl Attempt {
             }
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
-            Phase::Clearing => clear(harbor, marker)?,
+            Phase::Clearing => match prefix {
+                None => clear(harbor, marker)?,
+                // Only an attempt that has taken another's place can meet orphans.
+                Some(prefix) if closing.is_some() => clear_prefix(harbor, marker, prefix)?,
+                Some(prefix) => {
+                    clear_prefix(harbor, marker, prefix).and_then(|()| delete_orphans(harbor, marker))?
+                }
+            },
             _ => return Err(Error::RestoreEnded),
         }
         match marker.advance(harbor, obstacle.is_none().then_some(Phase::Loading))? {
@@ -342,8 +356,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let node = Harbor::open(dir.path()).unwrap();
         // Nothing is swept during a restore.
-        let attempt =
-            Attempt::begin(&node, 1, RestoreMode::IntoEmpty, RestoreOrder::new(None)).unwrap().unwrap();
+        let attempt = Attempt::begin(&node, (1, None), RestoreMode::IntoEmpty, RestoreOrder::new(None))
+            .unwrap()
+            .unwrap();
         let envelope = Envelope { expires: Some(1), ..Envelope::default() };
         let lease = Entry { key: "lease".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![lease]).unwrap();
@@ -360,8 +375,9 @@ mod tests {
         let mut root = take_roots(&mut node.admin().backup().flat_map(Result::unwrap).collect()).remove(0);
         root.envelope.expires = Some(1 << 50);
         node.atomically(|tx| tx.set_raw("ships", "new")).unwrap();
-        let attempt =
-            Attempt::begin(&node, 1, RestoreMode::Overwrite, RestoreOrder::new(None)).unwrap().unwrap();
+        let attempt = Attempt::begin(&node, (1, None), RestoreMode::Overwrite, RestoreOrder::new(None))
+            .unwrap()
+            .unwrap();
         for now in [1 << 51, 1 << 49] {
             let root = root.clone();
             let written = Marker::transaction(&node, Mode::Read).run(move |tx| {

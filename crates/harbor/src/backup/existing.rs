@@ -5,7 +5,8 @@ use crate::api::own_keys::{OWN_KEYS, RESTORED};
 use crate::api::receipts::holds_receipts;
 use crate::api::restore_check::read_marker;
 use crate::api::scan::Listing;
-use crate::api::{Entry, Harbor, in_batches};
+use crate::api::{Entry, Harbor, Page, in_batches};
+use crate::encoding::database::Database;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
 use crate::encoding::marker::Marker;
@@ -15,6 +16,8 @@ use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 
 const PAGE: usize = 4000;
+/// The homes send only the keys that have the prefix, and clients are shut out until they have looked at all.
+const PREFIX_PAGE: usize = 64_000;
 
 /// What a restore does if the cluster is not empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +27,7 @@ pub enum RestoreMode {
     /// The keys that the backup lacks stay, and so do scripts and tokens. The result may be no state that ever existed.
     Overwrite,
     /// It first deletes every key, script and token. The cluster then holds the backup's state, and nothing else.
+    /// For an excerpt of [one prefix](super::Excerpt::only), it deletes only the keys with that.
     Exact,
 }
 
@@ -44,9 +48,13 @@ pub(super) fn count_live(pages: impl Iterator<Item = Result<Vec<Entry>>>, time: 
 
 /// All that the cluster stores, even if it is half restored. A change of view does not end this walk.
 pub(super) fn stored_pages(harbor: &Harbor) -> impl Iterator<Item = Result<Vec<Entry>>> {
+    walk(|cursor| harbor.live_page(cursor, PAGE, Listing::Everything))
+}
+
+fn walk(page_from: impl Fn(u64) -> Result<Page>) -> impl Iterator<Item = Result<Vec<Entry>>> {
     let mut next = Some(0);
     std::iter::from_fn(move || {
-        let page = harbor.live_page(next.take()?, PAGE, Listing::Everything);
+        let page = page_from(next.take()?);
         Some(page.inspect(|page| next = page.cursor).map(|page| page.entries))
     })
 }
@@ -60,15 +68,33 @@ pub(super) fn clear(harbor: &Harbor, clearing: Marker) -> Result<()> {
     let cleared = delete_all(harbor, clearing, is_key)
         .and_then(|()| delete_all(harbor, clearing, |key| holds_receipts(key) || key == RESTORED))
         .and_then(|()| delete_orphans(harbor, clearing));
-    match cleared {
-        Err(Error::RestoreEnded) => Ok(()),
-        cleared => cleared,
-    }
+    unless_ended(cleared)
+}
+
+/// Deletes the keys of database 0 with a prefix, and leaves their parts to the collector. It too stops early.
+pub(super) fn clear_prefix(harbor: &Harbor, clearing: Marker, prefix: &[u8]) -> Result<()> {
+    let pages = walk(|cursor| harbor.stored_page(prefix, cursor, PREFIX_PAGE));
+    unless_ended(delete_among(harbor, clearing, pages, |key| {
+        key.is_in(Database::SHARED) && key.name.starts_with(prefix)
+    }))
+}
+
+fn unless_ended(cleared: Result<()>) -> Result<()> {
+    if matches!(cleared, Err(Error::RestoreEnded)) { Ok(()) } else { cleared }
+}
+
+fn delete_all(harbor: &Harbor, clearing: Marker, is_doomed: fn(Key) -> bool) -> Result<()> {
+    delete_among(harbor, clearing, stored_pages(harbor), is_doomed)
 }
 
 /// Each transaction checks the marker, so that a node that is late deletes nothing that was written since.
-fn delete_all(harbor: &Harbor, clearing: Marker, is_doomed: fn(Key) -> bool) -> Result<()> {
-    for page in stored_pages(harbor) {
+fn delete_among(
+    harbor: &Harbor,
+    clearing: Marker,
+    pages: impl Iterator<Item = Result<Vec<Entry>>>,
+    is_doomed: impl Fn(Key) -> bool,
+) -> Result<()> {
+    for page in pages {
         let doomed = page?
             .into_iter()
             .filter(|entry| entry.envelope.kind != Kind::Placeholder && is_doomed(entry.as_key()))
@@ -166,7 +192,8 @@ mod tests {
     fn no_other_mode_goes_on_with_the_deletions_of_an_exact_restore() {
         for (phase, kept) in [(Phase::ClosingToClear, 3), (Phase::Clearing, 2)] {
             let (node, marker, file, _dir) = interrupted(phase);
-            let begun = Attempt::begin(&node, marker.backup, RestoreMode::IntoEmpty, RestoreOrder::new(None));
+            let begun =
+                Attempt::begin(&node, (marker.backup, None), RestoreMode::IntoEmpty, RestoreOrder::new(None));
             assert_eq!(begun.unwrap().unwrap_err(), Obstacle::Keys);
             assert!(node.admin().unfinished_restore().unwrap().is_some());
             assert_eq!(
@@ -180,7 +207,8 @@ mod tests {
     fn a_late_copy_of_an_exact_beginning_deletes_nothing_that_was_loaded() {
         let (node, marker, _, _dir) = interrupted(Phase::Clearing);
         let order = RestoreOrder::new(None);
-        let begin = || Attempt::begin(&node, marker.backup, RestoreMode::Exact, order).unwrap().unwrap();
+        let begin =
+            || Attempt::begin(&node, (marker.backup, None), RestoreMode::Exact, order).unwrap().unwrap();
         let (attempt, envelope) = (begin(), Default::default());
         let berth = Entry { key: "berth".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![berth]).unwrap();

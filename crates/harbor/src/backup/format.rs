@@ -11,6 +11,7 @@
 use crate::api::Entry;
 use crate::error::{Error, Result};
 use harbor_core::Format;
+use harbor_core::feed::FeedPosition;
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -26,6 +27,17 @@ pub(super) enum Frame {
     End,
     /// The node could not finish, for this reason.
     Failed(String),
+    /// The first, from format 31 on, unless the state is not one that a cluster has given.
+    Taken(Milestone),
+}
+
+/// A state of a cluster: its place in the [feed](crate::feed), and its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Milestone {
+    pub position: FeedPosition,
+    /// By the clock of one of the nodes.
+    pub unix_millis: i64,
 }
 
 #[derive(Default)]
@@ -70,6 +82,8 @@ pub(super) struct Decoder<R> {
     checksum: u32,
     offset: u64,
     pub fingerprint: Fingerprint,
+    /// Once it has read the first entries.
+    pub taken: Option<Milestone>,
 }
 
 impl<R: Read> Decoder<R> {
@@ -79,6 +93,7 @@ impl<R: Read> Decoder<R> {
             source,
             checksum: 0,
             offset: 0,
+            taken: None,
             fingerprint: Fingerprint::default(),
         };
         let line = Vec::from_iter(
@@ -105,6 +120,8 @@ impl<R: Read> Decoder<R> {
         }
         match postcard::from_bytes(&payload).map_err(|_| damaged())? {
             Frame::Entries(entries) => Ok(Some(entries)),
+            Frame::Taken(taken) if self.taken.replace(taken).is_none() => self.next_entries(),
+            Frame::Taken(_) => Err(damaged()),
             Frame::Failed(reason) => Err(Error::BackupInterrupted(reason)),
             Frame::End if self.source.read(&mut [0]).map_err(unusable)? == 0 => Ok(None),
             Frame::End => Err(unusable("it goes on past its end")),
@@ -131,7 +148,7 @@ fn unusable(problem: impl ToString) -> Error {
     Error::Backup(problem.to_string())
 }
 
-fn run_on(checksum: u32, payload: &[u8]) -> u32 {
+pub(super) fn run_on(checksum: u32, payload: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
     hasher.update(payload);
     hasher.finalize()

@@ -16,10 +16,15 @@
 //! itself, as those commands do, uses the parts: [`Admin::write_backup`](crate::Admin::write_backup) and a [`Draft`]
 //! to save one, and a [`Reader`] and the steps of a [`Restore`] to load it.
 //!
+//! One that [follows the feed](crate::Admin::follow_backup) keeps an [`Archive`], from which any moment can be restored. An
+//! [`Excerpt`] of either may have only one prefix.
+//!
 //! A cluster that cannot start gives a backup too, by a [`salvage`](crate::salvage).
 
+pub(crate) mod archive;
 pub(crate) mod attempt;
 mod draft;
+mod excerpt;
 mod existing;
 mod file;
 mod format;
@@ -33,11 +38,14 @@ pub(crate) mod save;
 pub(crate) mod tables;
 mod taken;
 
+pub use archive::{Archive, Following, FollowingNews, RestorePoint};
 pub use attempt::Obstacle;
 pub use draft::Draft;
+pub use excerpt::Excerpt;
 pub use existing::RestoreMode;
 pub(crate) use file::{CheckedFile, check_rereadable};
 pub use file::{Contents, Reader, verify};
+pub use format::Milestone;
 pub use harbor_core::salvage::{Doubt, Findings, Gap, SourcePosition};
 pub use restore::{Restore, Restored};
 pub use salvage::{Salvage, Unplaced};

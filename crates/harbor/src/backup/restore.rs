@@ -1,8 +1,9 @@
 //! Loading a backup through one node.
 
 use super::attempt::{self, Attempt, Obstacle, take_receipts, take_roots, withheld};
+use super::excerpt::Excerpt;
 use super::existing::RestoreMode;
-use super::file::{CheckedFile, Contents, check_rereadable, verify};
+use super::file::{CheckedFile, Contents, check_rereadable};
 use super::held_back::{HeldBack, digest};
 use super::order::RestoreOrder;
 use crate::api::{Entry, Harbor};
@@ -56,10 +57,15 @@ pub struct Restored {
 pub(crate) fn restore_file(harbor: &Harbor, file: &Path, mode: RestoreMode) -> Result<Restored> {
     check_rereadable(file)?;
     // The whole file first: damage at its end must not leave half of it in the cluster.
-    let contents = verify(file)?;
+    restore_excerpt(harbor, &Excerpt::of_file(file)?, mode)
+}
+
+pub(crate) fn restore_excerpt(harbor: &Harbor, excerpt: &Excerpt, mode: RestoreMode) -> Result<Restored> {
+    let (file, contents) = (excerpt.path(), excerpt.contents());
+    check_rereadable(file)?;
     let restore = Restore::new(harbor, contents.id);
     attempt::obstacle(harbor, contents, mode)?.map_or(Ok(()), |obstacle| Err(refusal(obstacle)))?;
-    restore.begin_as(mode)?;
+    restore.begin_within(excerpt.prefix(), mode)?;
     let backup = CheckedFile::new(file, contents.id)?;
     restore.write_file(&backup)?;
     let (attempt, now) = (restore.write_rest()?, unix_millis());
@@ -100,10 +106,14 @@ impl<'a> Restore<'a> {
 
     /// As [`Restore::begin`], which [overwrites](RestoreMode::Overwrite), in any mode.
     pub fn begin_as(&self, mode: RestoreMode) -> Result<()> {
+        self.begin_within(None, mode)
+    }
+
+    fn begin_within(&self, prefix: Option<&[u8]>, mode: RestoreMode) -> Result<()> {
         let mut attempt = self.attempt.lock();
         if attempt.is_none() {
-            *attempt =
-                Some(Attempt::begin(self.harbor, self.id, mode, RestoreOrder::new(None))?.map_err(refusal)?);
+            let begun = Attempt::begin(self.harbor, (self.id, prefix), mode, RestoreOrder::new(None))?;
+            *attempt = Some(begun.map_err(refusal)?);
         }
         Ok(())
     }

@@ -217,7 +217,7 @@ impl Salvage {
         }
         let mut draft = Draft::create_new(file)?;
         let pages = self.entries.iter().map(|entry| Ok([entry.clone()]));
-        save::encode(pages, |bytes| draft.append(&bytes))?;
+        save::encode(None, pages, |bytes| draft.append(&bytes))?;
         draft.commit()
     }
 }

@@ -2,9 +2,10 @@
 
 use super::draft::Draft;
 use super::file::Contents;
-use super::format::{Encoder, Frame};
+use super::format::{Encoder, Frame, Milestone};
 use super::taken::Taking;
 use crate::api::{Entry, Harbor};
+use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use std::path::Path;
 
@@ -28,18 +29,24 @@ pub(crate) fn save(harbor: &Harbor, file: &Path) -> Result<Contents> {
 
 pub(crate) fn write(harbor: &Harbor, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
     let taking = Taking::begin(harbor);
-    let id = encode(harbor.admin().backup(), sink)?;
+    let mut snapshot = harbor.admin().backup();
+    let id = match snapshot.position() {
+        Ok(position) => encode(Some(Milestone { position, unix_millis: unix_millis() }), snapshot, sink)?,
+        Err(error) => encode(None, std::iter::once(Err::<Vec<_>, _>(error)), sink)?,
+    };
     taking.into_iter().for_each(|taking| taking.end(harbor, id));
     Ok(())
 }
 
 /// Returns the [id](Contents::id).
 pub(super) fn encode(
+    taken: Option<Milestone>,
     pages: impl Iterator<Item = Result<impl IntoIterator<Item = Entry>>>,
     mut sink: impl FnMut(Vec<u8>) -> Result<()>,
 ) -> Result<u64> {
     let mut encoder = Encoder::default();
     let mut send = |frame| sink(encoder.encode(&frame));
+    taken.map(Frame::Taken).map(&mut send).transpose()?;
     let (mut entries, mut bytes) = (Vec::new(), 0);
     for page in pages {
         for entry in page.inspect_err(|error| _ = send(Frame::Failed(error.to_string())))? {

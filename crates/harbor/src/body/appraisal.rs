@@ -2,11 +2,11 @@
 
 use super::describe::describe;
 use crate::encoding::database::Database;
-use crate::encoding::envelope::{Envelope, unix_millis};
+use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Hasher, Key};
 use crate::encoding::marker::MARKER;
 use crate::error::Result;
-use crate::tree::{garbage, is_large};
+use crate::tree::{PartId, garbage, is_large};
 use harbor_core::memory::{Appraisal, Appraiser, IdKeys, LONG_PAST};
 use harbor_core::{ObjectId, Value};
 
@@ -19,6 +19,7 @@ pub const APPRAISER: Appraiser = Appraiser {
     expire,
     is_named,
     describe,
+    steady_bytes,
 };
 
 /// It counts only what a read would find.
@@ -31,6 +32,14 @@ fn is_named(_: ObjectId, bucket: &[u8], prefix: &[u8]) -> bool {
     keys::entries(bucket)
         .flatten()
         .any(|(key, ..)| if key.hidden { key == MARKER } else { key.name.starts_with(prefix) })
+}
+
+/// The value of a user's key or of a part, if that is alone in its bucket. A backup leaves out marks and dates.
+fn steady_bytes(bucket: &[u8]) -> usize {
+    let first = keys::entries(bucket).flatten().next().filter(|(.., place)| place.end == bucket.len());
+    let is_saved =
+        |key: Key, kind| kind != Kind::Placeholder && (key.is_users() || PartId::of(key).is_some());
+    first.filter(|(key, envelope, _)| is_saved(*key, envelope.kind)).map_or(0, |(.., place)| place.len())
 }
 
 fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {

@@ -61,7 +61,7 @@ impl Commit {
                 Some(Change::of(key, postcard::from_bytes(body).unwrap_or(KeyNote::ReadAgain)))
             }
             NoteSubject::Everything if body == CLEARED => Some(Change::Cleared),
-            NoteSubject::Everything | NoteSubject::Unknown => None,
+            _ => None,
         };
         let changes = Notes::read(&noted.notes).map(change).collect::<Option<_>>()?;
         Some(Commit { position: noted.position, unix_millis: noted.date, changes })

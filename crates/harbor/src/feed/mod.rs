@@ -33,4 +33,5 @@ pub use crate::tree::End;
 pub use change::{Change, Commit, Edit};
 pub use harbor_core::feed::{FeedPolicy as Policy, FeedPosition as Position, MAX_PREFIX_BYTES, MAX_PREFIXES};
 pub use reader::Commits;
+pub(crate) use reader::page_of;
 pub use state::PrefixSnapshot;

@@ -8,7 +8,7 @@ use crate::runtime::PageResult;
 use futures_channel::oneshot;
 use harbor_core::Value;
 use harbor_core::client::Failure;
-use harbor_core::feed::{FeedPage, FeedRefusal, NotedCommit};
+use harbor_core::feed::{FeedPage, FeedRefusal, FeedTopic, NotedCommit};
 use harbor_core::scan::Scan;
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -61,31 +61,35 @@ impl Harbor {
 
     /// The same, for any executor.
     pub async fn feed_position_async(&self) -> Result<Position> {
-        let answer = self.ask_feed(Value::ABSENT, None, 0)?.await;
+        let answer = self.ask_feed(FeedTopic::Patches, None, 0)?.await;
         Ok(commits_of(answer, &[])?.1)
     }
 
-    fn ask_feed(
+    pub(crate) fn ask_feed(
         &self,
-        prefix: Value,
+        topic: FeedTopic,
         after: Option<Position>,
         most: usize,
     ) -> Result<oneshot::Receiver<PageResult>> {
         self.node().check_process()?;
         let (answer, answered) = oneshot::channel();
         self.runtime().with_driver(|driver, now| {
-            let id = driver.client_mut().scan(now, Scan::Changes { prefix, after }, most);
+            let id = driver.client_mut().scan(now, Scan::Changes { topic, after }, most);
             driver.scans.awaited.insert(id, answer);
         });
         Ok(answered)
     }
 }
 
+pub(crate) fn page_of(answer: Result<PageResult, oneshot::Canceled>) -> Result<FeedPage> {
+    Ok(*answer.ok().and_then(|page| page.ok()?.feed).ok_or(Failure::Unavailable)?)
+}
+
 fn commits_of(
     answer: Result<PageResult, oneshot::Canceled>,
     prefix: &[u8],
 ) -> Result<(Vec<NotedCommit>, Position)> {
-    match *answer.ok().and_then(|page| page.ok()?.feed).ok_or(Failure::Unavailable)? {
+    match page_of(answer)? {
         FeedPage::Commits { commits, next } => Ok((commits, next)),
         FeedPage::Refused(FeedRefusal::NotWatched) => {
             Err(Error::NotWatched(format!("{:.200}", prefix.escape_ascii().to_string())))
@@ -171,7 +175,7 @@ impl Commits {
     fn poll_page(&mut self, context: &mut Context, most: usize) -> Poll<Result<()>> {
         let asked = match self.asked.take() {
             Some(asked) => asked,
-            None => self.harbor.ask_feed(self.prefix.clone(), Some(self.position), most)?,
+            None => self.harbor.ask_feed(FeedTopic::Names(self.prefix.clone()), Some(self.position), most)?,
         };
         let answer = ready!(Pin::new(self.asked.insert(asked)).poll(context));
         self.asked = None;

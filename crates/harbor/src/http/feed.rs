@@ -28,6 +28,7 @@ pub struct FeedOrder {
     pub unwatch: Vec<Vec<u8>>,
     pub keep_ms: Option<u64>,
     pub keep_bytes: Option<u64>,
+    pub keeps_patches: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +53,7 @@ pub(super) fn take_order(harbor: &Harbor, order: &FeedOrder) -> crate::Result<Po
         policy.prefixes.retain(|prefix| !order.unwatch.contains(prefix));
         policy.keep_ms = order.keep_ms.unwrap_or(policy.keep_ms);
         policy.keep_bytes = order.keep_bytes.unwrap_or(policy.keep_bytes);
+        policy.keeps_patches = order.keeps_patches.unwrap_or(policy.keeps_patches);
     })
 }
 

@@ -9,6 +9,7 @@ mod access;
 pub mod backup;
 mod client;
 pub mod feed;
+pub mod following;
 mod metrics;
 pub mod monitor;
 mod runtime;

@@ -58,6 +58,19 @@ pub(crate) fn add_restored(parts: &mut dyn Parts, salt: u64) -> Result<()> {
     }
 }
 
+/// Adds what the pages of another list name of these collections.
+pub(crate) fn add_listed(
+    parts: &mut dyn Parts,
+    pages: &[Vec<u8>],
+    collections: &BTreeSet<u64>,
+) -> Result<()> {
+    let mut doomed = load(parts)?;
+    for page in pages.iter().filter_map(|page| Node::parse(page[..].into()).ok()) {
+        doomed.extend(decode(&page).filter(|id| collections.contains(&id.collection())));
+    }
+    store(parts, doomed)
+}
+
 /// Is shown all keys of one state, and finds the parts that neither a root nor the list leads to.
 #[derive(Default)]
 pub(crate) struct Census {

@@ -1,5 +1,6 @@
 //! The library as its users see it, on real disks and sockets.
 
+mod archives;
 mod backups;
 mod bodies;
 mod cluster;

@@ -3,6 +3,8 @@
 //! Each record's notes say what it found in the objects that it held, and what it left there. A mirror must hold just what
 //! each commit found, so none is missing, repeated, out of order, or from a record that was lost. In the end it must equal a
 //! snapshot at that snapshot's position, and the history's checker vouches for snapshots.
+//!
+//! In half the runs one mirror is a backup that follows: it has the values themselves, and applies the hubs' patches to them.
 
 use super::dice::Dice;
 use crate::clients::Job;
@@ -10,8 +12,9 @@ use crate::{Setup, World};
 use fastrand::Rng;
 use harbor_core::client::Objects;
 use harbor_core::feed::{
-    FeedPage, FeedPolicy, FeedPosition, FeedRefusal, NoteSubject, NotedCommit, Notes, Prefixes,
+    FeedPage, FeedPolicy, FeedPosition, FeedRefusal, FeedTopic, NoteSubject, NotedCommit, Notes, Prefixes,
 };
+use harbor_core::patch::Patch;
 use harbor_core::scan::{Page, Scan, ScanId};
 use harbor_core::views::Command;
 use harbor_core::{NodeId, ObjectId, Time, Value};
@@ -28,13 +31,14 @@ pub(super) struct Mirrors {
     mirrors: Vec<Mirror>,
     /// Whether the operator keeps little, or stops watching now and then. Otherwise no reader may be refused.
     is_fickle: bool,
+    keeps_patches: bool,
     /// Each is to take a snapshot, and to come to its position.
     is_ending: bool,
     commits: u64,
 }
 
 struct Mirror {
-    prefix: &'static [u8],
+    topic: FeedTopic,
     copy: Option<Copy>,
     /// A snapshot that it is reading, and the next page of that.
     loading: Option<(Option<Copy>, Scan)>,
@@ -50,6 +54,8 @@ struct Mirror {
 struct Copy {
     position: FeedPosition,
     digests: BTreeMap<Vec<u8>, u64>,
+    /// In place of those, for a reader of patches.
+    values: BTreeMap<ObjectId, Vec<u8>>,
 }
 
 struct Asked {
@@ -64,8 +70,8 @@ impl Mirrors {
         setup.settings.appraiser.describe = describe;
         setup.notes_bytes = |writes| (writes + MOST_READS) * NOTE_BYTES;
         let mut rng = Rng::with_seed(crate::object_id(setup.seed.rotate_left(8)).0);
-        let mirror = |prefix| Mirror {
-            prefix,
+        let mirror = |topic| Mirror {
+            topic,
             copy: None,
             loading: None,
             goal: None,
@@ -73,8 +79,12 @@ impl Mirrors {
             rests_until: Time::NEVER,
             has_ended: false,
         };
-        let mirrors = Vec::from_iter([PREFIXES[0], rng.pick(&PREFIXES), rng.pick(&PREFIXES)].map(mirror));
-        Mirrors { is_fickle: rng.one_in(3), rng, mirrors, is_ending: false, commits: 0 }
+        let prefixes = [PREFIXES[0], rng.pick(&PREFIXES), rng.pick(&PREFIXES)];
+        let topics = prefixes.into_iter().map(|prefix| FeedTopic::Names(prefix.into()));
+        let keeps_patches = setup.seed % 2 == 1;
+        setup.copies_of_writes = 1 + usize::from(keeps_patches);
+        let mirrors = topics.chain(keeps_patches.then_some(FeedTopic::Patches)).map(mirror).collect();
+        Mirrors { is_fickle: rng.one_in(3), keeps_patches, rng, mirrors, is_ending: false, commits: 0 }
     }
 
     /// Has the operator watch everything, unless that is so already. Returns whether it is.
@@ -109,6 +119,7 @@ impl Mirrors {
     ) {
         let Some(mut feed) = world.view().map(|view| view.feed.clone()) else { return };
         change(&mut feed.policy, &mut self.rng);
+        feed.policy.keeps_patches = self.keeps_patches && feed.policy.prefixes.contains(&b""[..]);
         if self.is_fickle {
             feed.policy.keep_bytes = self.rng.scale(1 << 10..=1 << 18);
         }
@@ -165,7 +176,7 @@ impl Mirrors {
         match &mirror.copy {
             Some(copy) if mirror.loading.is_none() && (mirror.goal.is_some() || !self.is_ending) => {
                 let most = if self.is_ending { 1000 } else { self.rng.scale(1..=1000) as usize };
-                (Scan::Changes { prefix: mirror.prefix.into(), after: Some(copy.position) }, most)
+                (Scan::Changes { topic: mirror.topic.clone(), after: Some(copy.position) }, most)
             }
             _ => (mirror.loading.get_or_insert((None, Scan::Snapshot)).1.clone(), usize::MAX),
         }
@@ -197,10 +208,14 @@ impl Mirrors {
 impl Mirror {
     fn load(&mut self, objects: &Objects, cursor: Option<u64>, position: FeedPosition) {
         let (copy, _) = self.loading.take().expect("it is loading");
-        let mut copy = copy.unwrap_or(Copy { position, digests: BTreeMap::new() });
+        let mut copy = copy.unwrap_or(Copy { position, digests: BTreeMap::new(), values: BTreeMap::new() });
         assert_eq!(copy.position, position, "the pages of a snapshot have different positions");
-        let named = objects.iter().map(|(object, value)| (name_of(*object), digest(value)));
-        copy.digests.extend(named.filter(|(name, _)| name.starts_with(self.prefix)));
+        if let FeedTopic::Names(prefix) = &self.topic {
+            let named = objects.iter().map(|(object, value)| (name_of(*object), digest(value)));
+            copy.digests.extend(named.filter(|(name, _)| name.starts_with(prefix)));
+        } else {
+            copy.values.extend(objects.iter().map(|(object, value)| (*object, value.to_vec())));
+        }
         match cursor {
             Some(cursor) => self.loading = Some((Some(copy), Scan::SnapshotFrom { cursor })),
             None if self.copy.is_none() => self.copy = Some(copy),
@@ -214,10 +229,14 @@ impl Mirror {
         for commit in commits.iter().filter(|commit| commit.position <= end) {
             assert!(commit.position > copy.position, "the feed goes back to {}", commit.position);
             for (subject, body) in Notes::read(&commit.notes) {
+                if (subject, &self.topic) == (NoteSubject::Patches, &FeedTopic::Patches) {
+                    Patch::read(body).for_each(|patch| copy.patch(&patch.expect("the hub has made it")));
+                    continue;
+                }
                 let (NoteSubject::Name(name), &[found, left]) = (subject, body.as_chunks().0) else {
                     panic!("the feed has a note that nobody made");
                 };
-                assert!(name.starts_with(self.prefix), "the feed has a note of another prefix");
+                assert!(name.starts_with(self.topic.prefix()), "the feed has a note of another prefix");
                 let (has, left) = (copy.digests.remove(name).unwrap_or(0), u64::from_le_bytes(left));
                 assert!(
                     has == u64::from_le_bytes(found),
@@ -234,6 +253,14 @@ impl Mirror {
             assert!(goal == copy, "a mirror is wrong: it differs from the snapshot at {end}");
             self.has_ended = true;
         }
+    }
+}
+
+impl Copy {
+    fn patch(&mut self, patch: &Patch) {
+        let new = patch.apply(&self.values.remove(&patch.object).unwrap_or_default());
+        let new = new.expect("a mirror is wrong: it does not hold the value that a patch was made for");
+        self.values.extend((!new.is_empty()).then_some((patch.object, new)));
     }
 }
 

@@ -78,10 +78,11 @@ impl Bytes {
         self.queued.retain(|&(from, _), _| from != id);
     }
 
-    pub fn note_step(&mut self, step: &Step, notes_bytes: fn(usize) -> usize) {
+    pub fn note_step(&mut self, step: &Step, setup: &super::Setup) {
         if let Step::Finished { writes, .. } = step {
             let bytes = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
-            self.largest_record = self.largest_record.max(bytes + notes_bytes(writes.len()));
+            self.largest_record =
+                self.largest_record.max(bytes * setup.copies_of_writes + (setup.notes_bytes)(writes.len()));
         }
     }
 

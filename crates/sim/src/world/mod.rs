@@ -377,7 +377,7 @@ impl<B: Body> World<B> {
             _ if !self.setup.thorough => {}
             Input::Packet(from, packet) => self.bytes.note_read(*from, id, packet),
             Input::Broken(peer, lane) => self.bytes.note_broken(id, *peer, *lane),
-            Input::Played(played) => self.bytes.note_step(&played.step, self.setup.notes_bytes),
+            Input::Played(played) => self.bytes.note_step(&played.step, &self.setup),
             _ => {}
         }
         let (now, clock) = (self.now, self.clock(id));

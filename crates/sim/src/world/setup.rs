@@ -41,6 +41,8 @@ pub struct Setup {
     pub thorough: bool,
     /// The most that the feed's notes add to a record of so many writes.
     pub notes_bytes: fn(usize) -> usize,
+    /// How often the log has each write: twice, if the feed keeps patches.
+    pub copies_of_writes: usize,
     /// Prints every step to standard error. `HARBOR_TRACE=1` turns it on too.
     ///
     /// It shows why a seed fails, and is off because it prints so much; its cost was not measured. Turn it on for one
@@ -65,6 +67,7 @@ impl Setup {
             disk: DiskModel::default(),
             stores: false,
             notes_bytes: |_| 0,
+            copies_of_writes: 1,
             key_of: None,
             machines: None,
             fixed_intervals: false,

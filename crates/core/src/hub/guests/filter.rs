@@ -147,7 +147,8 @@ impl Hub {
             Message::Hub(ToHub::ExpireCalls { .. } | ToHub::Hush { .. }) => return Ok(LARGE_ANSWER_BYTES),
             Message::Log(LogMessage::Scan(Scanning::Ask(question))) => {
                 let prefix = match &question.scan {
-                    Scan::Changes { prefix, .. } | Scan::ByPrefix { prefix, .. } => prefix.len(),
+                    Scan::Changes { topic, .. } => topic.prefix().len(),
+                    Scan::ByPrefix { prefix, .. } => prefix.len(),
                     _ => 0,
                 };
                 (question.user, question.charge) =

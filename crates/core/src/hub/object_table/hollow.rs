@@ -34,6 +34,11 @@ impl ObjectTable {
         self.value_bytes > cx.settings.limits.table_bytes
     }
 
+    /// Empty if it is hollow.
+    pub fn value_at_hand(&self, object: ObjectId) -> &[u8] {
+        self.slot(object).and_then(|slot| slot.get()).map_or(&[], |value| value)
+    }
+
     /// Makes an object hollow, unless a waiter or a turn needs its value.
     pub fn shed(&mut self, cx: &mut Context, object: ObjectId, needs_values: impl Fn(u64) -> bool) {
         if !self.is_watched(object)

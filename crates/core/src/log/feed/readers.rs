@@ -5,12 +5,12 @@
 use crate::context::Context;
 use crate::log::chunks::{commits_in, is_ancient};
 use crate::types::charge::Charge;
-use crate::types::feed::{FeedPage, FeedPosition, FeedRefusal, NotedCommit, Notes};
+use crate::types::feed::{FeedPage, FeedPosition, FeedRefusal, FeedTopic, NotedCommit, Notes};
 use crate::types::messages::{Answer, Chunks, Scanning};
 use crate::types::planted::Bug;
 use crate::types::scan::{Page, ScanId};
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, Rare, Time, Value};
+use crate::types::{Epoch, NodeId, Rare, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ const LAG_SPAN: Duration = Duration::from_secs(5);
 pub(in crate::log) struct FeedReader {
     pub asker: NodeId,
     pub id: ScanId,
-    pub prefix: Value,
+    pub topic: FeedTopic,
     pub most_commits: usize,
     pub _charge: Charge,
 }
@@ -89,7 +89,7 @@ impl Readers {
         after: Option<FeedPosition>,
     ) {
         let open = at.closed.next();
-        let verdict = match (view.feed.start_of(&reader.prefix, at.opening), after) {
+        let verdict = match (view.feed.start_of(&reader.topic, at.opening), after) {
             (_, None) => FeedPage::Commits { commits: Vec::new(), next: view.feed.end_of(open) },
             (_, Some(after)) if after.era != view.feed.era || after.epoch > open => {
                 FeedPage::Refused(FeedRefusal::Foreign)
@@ -200,7 +200,7 @@ impl Readers {
                     break 'page;
                 }
                 next = commit.position;
-                let notes = Notes::for_reader(&commit.notes, &reader.prefix);
+                let notes = Notes::for_reader(&commit.notes, &reader.topic);
                 if !notes.is_empty() {
                     bytes += notes.len() + COMMIT_BYTES;
                     commits.push(NotedCommit { notes, ..*commit });

@@ -57,16 +57,12 @@ impl Scans {
         match (message, epochs) {
             (
                 Scanning::Ask(Question {
-                    id,
-                    scan: Scan::Changes { prefix, after },
-                    max_objects,
-                    charge,
-                    ..
+                    id, scan: Scan::Changes { topic, after }, max_objects, charge, ..
                 }),
                 Some(epochs),
             ) => {
                 let reader =
-                    FeedReader { asker: from, id, prefix, most_commits: max_objects, _charge: charge };
+                    FeedReader { asker: from, id, topic, most_commits: max_objects, _charge: charge };
                 self.readers.ask(cx, view, self.horizon(epochs), reader, after)
             }
             (Scanning::Ask(question), Some(epochs)) => self.hub.enqueue(from, question, epochs.closed),

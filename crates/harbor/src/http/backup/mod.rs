@@ -18,7 +18,7 @@ use anyhow::Result;
 use std::time::{Duration, Instant};
 
 /// How long either end waits for the other, or for the cluster, to get any further.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Waits out a change of view.

@@ -1,6 +1,7 @@
 //! Everything that the HTTP port serves, and to whom.
 
 use super::{AuthState, Endpoint, TIMEOUT, page};
+use crate::backup::archive::follower::PatchPage;
 use crate::http::access::{
     Access, CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, check_format, digest_of, new_challenge,
 };
@@ -146,6 +147,10 @@ impl Endpoint {
                 json(&self.long_call(move |harbor| feed::take_order(harbor, &order)).await??)
             }
             "/api/changes" => json(&feed::lines(&self.harbor, serde_json::from_slice(&body)?).await?),
+            "/api/patches" => {
+                let page = PatchPage::ask(&self.harbor, serde_json::from_slice(&body)?).await?;
+                Ok(reply(BINARY, postcard::to_stdvec(&page)?))
+            }
             "/api/snapshot" => Ok(respond(
                 TEXT,
                 feed::stream_snapshot(self.harbor.clone(), body, self.permit().await?).boxed(),

@@ -1,0 +1,122 @@
+//! What a restore is to load, as one file: a backup or a state in an archive, whole or only one prefix.
+//!
+//! So the steps of a restore know of one kind of source. A file that is made here has no name, and goes with its process.
+
+use super::archive::{Archive, RestorePoint};
+use super::file::{Contents, Reader, check_rereadable, milestone_of, verify};
+use super::format::Milestone;
+use super::save::encode;
+use crate::api::Entry;
+use crate::encoding::database::Database;
+use crate::encoding::envelope::Envelope;
+use crate::error::{Error, Result};
+use crate::tree::memory::MemoryParts;
+use crate::tree::{PartId, garbage, id_of};
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+/// A state, or the keys with one prefix in it, that has been read through and found intact. Give it to
+/// [`Admin::restore_excerpt`](crate::Admin::restore_excerpt).
+///
+/// Unless it is all of a file, it takes as much room in the directory for temporary files as a backup of it would.
+pub struct Excerpt {
+    path: PathBuf,
+    _unnamed: Option<File>,
+    contents: Contents,
+    milestone: Option<Milestone>,
+    prefix: Option<Vec<u8>>,
+}
+
+impl Excerpt {
+    /// All of a backup.
+    pub fn of_file(file: impl AsRef<Path>) -> Result<Excerpt> {
+        let path = file.as_ref().to_owned();
+        let contents = verify(&path)?;
+        let milestone = check_rereadable(&path).ok().map(|()| milestone_of(&path)).transpose()?.flatten();
+        Ok(Excerpt { path, _unnamed: None, contents, milestone, prefix: None })
+    }
+
+    /// All of the state at that point.
+    pub fn of_archive(archive: &Archive, point: RestorePoint) -> Result<Excerpt> {
+        Excerpt::written_by(|sink| archive.write_state(point, sink).map(drop))
+    }
+
+    /// Only the keys of database 0 that begin with `prefix`. It has no tokens and no scripts.
+    pub fn only(self, prefix: impl AsRef<[u8]>) -> Result<Excerpt> {
+        check_rereadable(&self.path)?;
+        let prefix = prefix.as_ref();
+        let is_wanted =
+            |entry: &Entry| entry.as_key().is_in(Database::SHARED) && entry.key.starts_with(prefix);
+        let (mut collections, mut lists) = (BTreeSet::new(), Vec::new());
+        for page in self.pages()? {
+            for entry in page? {
+                collections.extend(id_of(entry.envelope.kind, &entry.value).filter(|_| is_wanted(&entry)));
+                lists.extend(
+                    PartId::of(entry.as_key()).is_some_and(PartId::lists_garbage).then_some(entry.value),
+                );
+            }
+        }
+        // A collection's dropped parts come with it, and a sorted set still needs them.
+        let mut dropped = MemoryParts::default();
+        garbage::add_listed(&mut dropped, &lists, &collections)?;
+        let dropped = dropped.parts.into_iter().map(|(id, list)| Entry {
+            key: id.key().name.into(),
+            value: list.to_vec(),
+            envelope: Envelope::default(),
+            hidden: true,
+        });
+        let is_kept = |entry: &Entry| match PartId::of(entry.as_key()) {
+            Some(part) => collections.contains(&part.collection()),
+            None => is_wanted(entry),
+        };
+        let pages = self.pages()?.map(|page| Ok(Vec::from_iter(page?.into_iter().filter(is_kept))));
+        let only =
+            Excerpt::written_by(|sink| encode(None, pages.chain([Ok(dropped.collect())]), sink).map(drop))?;
+        // Of two prefixes, the longer counts.
+        let prefix =
+            self.prefix.clone().filter(|earlier| earlier.starts_with(prefix)).unwrap_or(prefix.into());
+        Ok(Excerpt { milestone: self.milestone, prefix: Some(prefix), ..only })
+    }
+
+    pub fn contents(&self) -> Contents {
+        self.contents
+    }
+
+    /// Which state it is of. A backup from before format 31, or from a salvage, does not say.
+    pub fn milestone(&self) -> Option<Milestone> {
+        self.milestone
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn prefix(&self) -> Option<&[u8]> {
+        self.prefix.as_deref()
+    }
+
+    /// They end with an error if the file has been replaced since it was checked.
+    fn pages(&self) -> Result<impl Iterator<Item = Result<Vec<Entry>>>> {
+        let mut reader = Some(Reader::open(&self.path)?);
+        Ok(std::iter::from_fn(move || {
+            let page = reader.as_mut()?.next();
+            page.or_else(|| {
+                (reader.take()?.contents() != self.contents).then(|| Err(super::file::replaced()))
+            })
+        }))
+    }
+
+    fn written_by(
+        write: impl FnOnce(&mut dyn FnMut(Vec<u8>) -> Result<()>) -> Result<()>,
+    ) -> Result<Excerpt> {
+        let failure =
+            || Error::io(format!("cannot write a file in {} (see TMPDIR)", std::env::temp_dir().display()));
+        let mut file = tempfile::tempfile().map_err(failure())?;
+        write(&mut |bytes| file.write_all(&bytes).map_err(failure()))?;
+        let written = Excerpt::of_file(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        Ok(Excerpt { _unnamed: Some(file), ..written })
+    }
+}

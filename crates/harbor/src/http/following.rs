@@ -1,0 +1,70 @@
+//! A backup that follows the feed: the command's end. Each question goes to any node that serves.
+
+use super::backup::{self, TIMEOUT, await_serving_node};
+use crate::backup::archive::follower::{self, Followed, PatchPage};
+use crate::backup::{Contents, Following, FollowingNews};
+use crate::feed::Position;
+use crate::http::access::OtherFormat;
+use crate::http::{Client, NoAuthority};
+use crate::{Error, NodeId};
+use parking_lot::Mutex;
+use std::path::Path;
+use std::time::Duration;
+
+/// A node answers in about a second, even if nothing has changed. A page may be as large as a transaction.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Any other is given up sooner, since the cluster keeps changes only so long.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct Remote<'a> {
+    client: &'a Client,
+    /// The one that has last answered.
+    node: Mutex<Option<NodeId>>,
+}
+
+/// As [`Admin::follow_backup`](crate::Admin::follow_backup). It blocks.
+pub fn follow(
+    client: &Client,
+    dir: &Path,
+    how: Following,
+    tell: impl FnMut(FollowingNews) -> bool,
+) -> crate::Result<()> {
+    follower::follow(&Remote { client, node: Mutex::default() }, dir, how, tell)
+}
+
+impl Followed for Remote<'_> {
+    fn keep_patches(&self) -> crate::Result<()> {
+        let order = crate::http::feed::FeedOrder { keeps_patches: Some(true), ..Default::default() };
+        run(crate::http::feed::order(self.client, &order)).map(drop)
+    }
+
+    fn page(&self, after: Option<Position>) -> crate::Result<PatchPage> {
+        let known = self.node.lock().take();
+        run(async {
+            let (node, timeout) = match known {
+                Some(node) => (node, FIRST_TIMEOUT),
+                None => (await_serving_node(self.client, TIMEOUT / 6).await?, PAGE_TIMEOUT),
+            };
+            let answer =
+                self.client.post(node, "/api/patches", serde_json::to_vec(&after)?.into(), timeout).await?;
+            *self.node.lock() = Some(node);
+            Ok(postcard::from_bytes(&answer)?)
+        })
+    }
+
+    fn save(&self, file: &Path) -> crate::Result<Contents> {
+        run(backup::save(self.client, file, |_| {}))
+    }
+}
+
+/// Only a failure of the cluster's, or of the network's, is worth another try.
+fn run<T>(asking: impl Future<Output = anyhow::Result<T>>) -> crate::Result<T> {
+    let runtime = crate::http::runtime().map_err(Error::io("cannot reach the cluster"))?;
+    runtime.block_on(asking).map_err(|error| match error.downcast::<Error>() {
+        Ok(own) => own,
+        Err(error) if error.is::<NoAuthority>() || error.is::<OtherFormat>() => {
+            Error::Config(format!("{error:#}"))
+        }
+        Err(error) => Error::BackupInterrupted(format!("{error:#}")),
+    })
+}
