@@ -218,3 +218,22 @@ fn a_jump_of_its_hubs_clock_costs_no_transaction_its_deadline() {
     story.jump_clock(hub, 61_000_000);
     flood.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
 }
+
+#[test]
+fn the_periodic_check_looks_only_at_what_is_due_whatever_the_backlog() {
+    let mut story = Story::with(Setup { thorough: false, ..port() });
+    let (_, [member]) = cell(&story, 3);
+    let lift = |within| txn().add("crane", 1).work(ms(20)).deadline_in(within);
+    // Some of each kind are open, and the rest wait for the object's share.
+    let both = |_| [ms(500), ms(600_000)].map(|within| story.submit(member, lift(within)));
+    let tickets = Vec::from_iter((0..2000).map(both));
+    story.run_for(ms(400));
+    let checked = story.counters().txns_checked;
+    assert!(checked < 100 && story.reached(Rare::TransactionWaitsForObjectShare) > 1000, "{checked}");
+    story.run_for(ms(300));
+    assert!(tickets.iter().all(|&[hasty, _]| story.outcome(hasty).is_some()));
+    assert_eq!(story.outcome(tickets[1999][1]), None);
+    story.run_for(ms(1000));
+    let checked = story.counters().txns_checked;
+    assert!((1900..2400).contains(&checked), "{checked}");
+}

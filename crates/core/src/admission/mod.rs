@@ -19,6 +19,7 @@
 //! Nothing is refused for lack of room. Only a caller's deadline ends a wait: the member then fails the transaction
 //! with `DeadlineMissed`, provided that its body has not yet run.
 
+mod agenda;
 mod asking;
 mod budget;
 mod credit;
@@ -30,6 +31,7 @@ mod queue;
 mod shares;
 mod stretch;
 
+pub(crate) use agenda::Agenda;
 pub(crate) use asking::{Asking, Need};
 pub(crate) use budget::{Budget, BudgetGrantee, BudgetVerdict};
 pub(crate) use credit::{Credit, MOST_EXTENSIONS};

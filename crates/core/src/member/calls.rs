@@ -108,10 +108,10 @@ impl LocalMember {
     }
 
     /// Asks the hub to run no more of the calls whose deadline has passed.
-    pub(super) fn expire_offers(&mut self, cx: &mut Context) {
+    pub(super) fn expire_offers(&mut self, cx: &mut Context, past_deadline: &[TxnId]) {
         let now = cx.now;
         if self.session.stage() == SessionStage::Serving
-            && self.txns.values().any(|txn| txn.has_expired_offer(now))
+            && past_deadline.iter().filter_map(|&id| self.txns.get(id)).any(|txn| txn.has_expired_offer(now))
         {
             self.session.send(cx, true, ToHub::ExpireCalls { until: now.0 });
         }
@@ -119,7 +119,10 @@ impl LocalMember {
 
     /// The hub's answer.
     pub(super) fn offers_expired(&mut self, cx: &mut Context, until: Time, accepted: &AcceptedRecords) {
-        for id in self.txns.ids(|txn| txn.has_expired_offer(until)) {
+        for id in self.txns.past_deadline(until) {
+            if !self.txns.get(id).is_some_and(|txn| txn.has_expired_offer(until)) {
+                continue;
+            }
             if accepted.has_result(cx.incarnation, id) {
                 self.txns[id].set_hold(Hold::Reported);
             } else {

@@ -8,6 +8,7 @@ use super::txn::Txn;
 impl LocalMember {
     /// Panics unless every turn, loan, record and place belongs to a live transaction, and the other way round.
     pub fn check(&self) {
+        self.txns.check();
         self.txns.values().for_each(|txn| self.check_txn(txn));
         let count = |is_one: fn(&Txn) -> bool| self.txns.values().filter(|txn| is_one(txn)).count();
         let turns = count(|txn| matches!(txn.hold(), Hold::Turn(_)));

@@ -3,11 +3,21 @@
 //! Ids are given in order, so an id's last bits name a slot. Finding a transaction there reads no memory but its own, and
 //! the next ones are beside it. One that finds its slot taken goes in a map: a member with that many is seldom asleep,
 //! and its caches are warm.
+//!
+//! A backlog may be thousands, so the periodic check does not walk them. It is told whose deadlines have come, and whose
+//! bodies are with the driver.
+//!
+//! Invariant: each transaction that has a deadline is on the agenda for that time or earlier, unless it is past that and
+//! waits only for the log.
 
+use super::hold::Hold;
+use super::run::Run;
 use super::txn::Txn;
-use crate::table::Map;
+use crate::admission::Agenda;
+use crate::table::{Map, Set};
 use crate::types::client::TxnId;
-use crate::types::prefetch;
+use crate::types::{Time, prefetch};
+use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 const SLOTS: usize = u128::BITS as usize;
@@ -17,6 +27,9 @@ pub(super) struct OpenTxns {
     /// A bit for each slot that is in use, so that a walk touches no other.
     taken: u128,
     others: Map<TxnId, Box<Txn>>,
+    deadlines: Agenda,
+    /// All whose runs are with the driver, and some whose runs have been since the last check.
+    handed: VecDeque<TxnId>,
 }
 
 impl Default for OpenTxns {
@@ -26,6 +39,8 @@ impl Default for OpenTxns {
             slots: slots.try_into().ok().expect("there are as many"),
             taken: 0,
             others: Map::default(),
+            deadlines: Agenda::default(),
+            handed: VecDeque::new(),
         }
     }
 }
@@ -44,6 +59,7 @@ impl OpenTxns {
     #[inline]
     pub fn insert(&mut self, txn: Txn) {
         let slot = slot_of(txn.id);
+        self.note_deadline(txn.bounds.deadline, txn.id);
         if is_among(self.taken, slot) {
             self.others.insert(txn.id, Box::new(txn));
         } else {
@@ -101,6 +117,72 @@ impl OpenTxns {
     /// The transaction need not be open yet.
     pub fn prefetch(&self, id: TxnId) {
         prefetch::whole(&self.slots[slot_of(id)]);
+    }
+}
+
+/// For the periodic check.
+impl OpenTxns {
+    /// For one that [`OpenTxns::past_deadline`] may have left out from then on.
+    #[inline]
+    pub fn note_deadline(&mut self, deadline: Time, id: TxnId) {
+        let OpenTxns { slots, taken, others, deadlines, .. } = self;
+        deadlines.add(deadline, id, |id| {
+            let slot = slot_of(id);
+            is_among(*taken, slot) && slots[slot].as_ref().is_some_and(|txn| txn.id == id)
+                || others.contains_key(&id)
+        });
+    }
+
+    /// Oldest first. It leaves out those that wait only for the log, after the first time.
+    pub fn past_deadline(&mut self, now: Time) -> Vec<TxnId> {
+        let mut due = self.deadlines.take_due(now);
+        due.retain(|&id| {
+            let Some(txn) = self.get(id) else { return false };
+            let deadline = txn.bounds.deadline;
+            if deadline > now || !matches!(txn.hold(), Hold::Reported) {
+                self.note_deadline(deadline, id);
+            }
+            deadline <= now
+        });
+        due
+    }
+
+    /// Its run has just been given to the driver.
+    pub fn note_handed(&mut self, id: TxnId) {
+        self.handed.push_back(id);
+    }
+
+    /// Runs mostly come back in order.
+    pub fn note_stepped(&mut self, id: TxnId) {
+        self.handed.pop_front_if(|first| *first == id);
+    }
+
+    /// Oldest first.
+    pub fn with_driver(&mut self) -> Vec<TxnId> {
+        if self.handed.is_empty() {
+            return Vec::new();
+        }
+        let mut ids = Vec::from_iter(self.handed.iter().copied().filter(|&id| self.is_with_driver(id)));
+        ids.sort_unstable();
+        ids.dedup();
+        self.handed.clear();
+        self.handed.extend(&ids);
+        ids
+    }
+
+    fn is_with_driver(&self, id: TxnId) -> bool {
+        self.get(id).is_some_and(|txn| txn.run.as_ref().is_some_and(Run::is_with_driver))
+    }
+
+    pub fn check(&self) {
+        let handed = Set::from_iter(self.handed.iter().copied());
+        let in_time = |&(at, id): &(Time, TxnId)| self.get(id).is_some_and(|txn| at <= txn.bounds.deadline);
+        let listed = Set::from_iter(self.deadlines.entries().filter(in_time).map(|(_, id)| id));
+        for txn @ Txn { id, .. } in self.values() {
+            assert!(handed.contains(id) || !self.is_with_driver(*id), "nothing times the body of {id:?}");
+            let needs_none = txn.bounds.deadline == Time::NEVER || matches!(txn.hold(), Hold::Reported);
+            assert!(listed.contains(id) || needs_none, "nothing watches the deadline of {id:?}");
+        }
     }
 }
 

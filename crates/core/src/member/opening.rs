@@ -8,7 +8,6 @@ use super::txn::Txn;
 use super::wants::tidy;
 use crate::admission::{Place, TimeBounds};
 use crate::context::Context;
-use crate::table::Set;
 use crate::types::client::{Call, Failure, MAX_WANTS, ProcedureCall, Reads, Trace, TxnId, Wants};
 use crate::types::messages::{Ask, ToHub};
 use crate::types::{Effect, Time};
@@ -54,8 +53,7 @@ impl LocalMember {
 
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
     pub fn withdraw(&mut self, cx: &mut Context, unwanted: &[TxnId]) {
-        let unwanted = Set::from_iter(unwanted.iter().copied());
-        self.fail_waiting(cx, Failure::DeadlineMissed, |id, _| unwanted.contains(&id));
+        self.fail_waiting(cx, Failure::DeadlineMissed, unwanted);
     }
 
     pub(super) fn open(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, place: Place) {
@@ -93,13 +91,10 @@ impl LocalMember {
         }
     }
 
-    pub(super) fn fail_waiting(
-        &mut self,
-        cx: &mut Context,
-        failure: Failure,
-        unwanted: impl Fn(TxnId, TimeBounds) -> bool + Copy,
-    ) {
-        for (id, bounds) in self.places.remove_all(unwanted) {
+    /// Those of them that wait for room.
+    pub(super) fn fail_waiting(&mut self, cx: &mut Context, failure: Failure, unwanted: &[TxnId]) {
+        for &id in unwanted {
+            let Some(bounds) = self.places.remove(id) else { continue };
             self.calls.take(id);
             let unopened = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
             let trace = self.stepped_back.remove(&id).map_or(unopened, |mut txn| txn.close_trace(cx.now));

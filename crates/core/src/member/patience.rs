@@ -1,9 +1,7 @@
 //! How long a member waits: for a deadline, for a body, and for a cluster that shows no sign of working.
 
 use super::{LocalMember, NodeHealth};
-use crate::admission::TimeBounds;
 use crate::context::Context;
-use crate::table::Set;
 use crate::types::client::Failure;
 use crate::types::planted::Bug;
 use crate::types::{NodeId, Time};
@@ -71,10 +69,7 @@ impl LocalMember {
         // Time for which this node was paused counts against nobody.
         let elapsed = (cx.now - last).min(interval * 2);
         self.stray_handoffs.clear();
-        let now = cx.now;
-        self.fail_open(cx, Failure::DeadlineMissed, |txn| txn.is_overdue(now));
-        self.fail_waiting(cx, Failure::DeadlineMissed, |_, bounds| bounds.deadline <= now);
-        self.expire_offers(cx);
+        self.enforce_deadlines(cx);
         self.time_bodies(cx);
         self.stop_slow_borrowers(cx);
         // A node catches up while the cluster commits, unless its own disk hangs.
@@ -89,6 +84,18 @@ impl LocalMember {
             self.give_up(cx);
         }
         cx.now + interval
+    }
+
+    fn enforce_deadlines(&mut self, cx: &mut Context) {
+        let (open, waiting) = (self.txns.past_deadline(cx.now), self.places.take_overdue(cx.now));
+        cx.counters.txns_checked += (open.len() + waiting.len()) as u64;
+        for &id in &open {
+            if self.txns.get(id).is_some_and(|txn| txn.is_overdue(cx.now)) {
+                self.fail(cx, id, Failure::DeadlineMissed);
+            }
+        }
+        self.fail_waiting(cx, Failure::DeadlineMissed, &waiting);
+        self.expire_offers(cx, &open);
     }
 
     /// When the next check is due at the latest, if it is too early for it.
@@ -130,10 +137,11 @@ impl LocalMember {
             self.stalls.note_refusal();
         }
         // The bounds of a woken waiter are newer than it is.
-        let old = self.stepped_back.values().filter(|txn| now - txn.patient_since() >= limit);
-        let old = Set::from_iter(old.map(|txn| txn.id));
-        let is_old = |id, bounds: TimeBounds| now - bounds.submitted >= limit || old.contains(&id);
-        self.fail_waiting(cx, Failure::Unavailable, is_old);
+        let since = |id| self.stepped_back.get(&id).map(|txn| txn.patient_since());
+        let old = self.places.waiters().filter(|&(id, it)| now - since(id).unwrap_or(it.submitted) >= limit);
+        let mut old = Vec::from_iter(old.map(|(id, _)| id));
+        old.sort_unstable();
+        self.fail_waiting(cx, Failure::Unavailable, &old);
         self.give_up_on_suspended(cx);
     }
 

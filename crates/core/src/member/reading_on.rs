@@ -81,6 +81,7 @@ impl LocalMember {
                 run.queue(run.given_bytes + bytes_of(&piece));
                 run.rare.edit().was_supplied = true;
                 cx.effects.push(Effect::Client(Call::Resume(run.id, piece, Handing::Piece)));
+                self.txns.note_handed(id);
             }
             _ => {
                 self.let_go(cx, id);

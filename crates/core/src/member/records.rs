@@ -165,6 +165,7 @@ impl LocalMember {
             } else {
                 self.budget.note_durable(id);
                 txn.resume_confirmed(cx);
+                self.txns.note_handed(id);
             }
         }
     }

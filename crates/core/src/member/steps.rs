@@ -14,6 +14,7 @@ impl LocalMember {
         let id = run_id.txn;
         let Some(run) = self.run(run_id).filter(|run| matches!(run.state, RunState::Running)) else { return };
         run.book_time(cx);
+        self.txns.note_stepped(id);
         let txn = &mut self.txns[id];
         let ran = txn.lap(cx.now);
         txn.trace.body += ran;

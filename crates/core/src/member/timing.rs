@@ -97,7 +97,9 @@ impl LocalMember {
         let (limit, soon) = (cx.settings.timing.body_limit, soon(cx));
         let mut late = Vec::new();
         self.threadless.clear();
-        for txn in self.txns.values_mut() {
+        for id in self.txns.with_driver() {
+            cx.counters.txns_checked += 1;
+            let txn = &mut self.txns[id];
             txn.run.iter_mut().for_each(|run| run.book_time(cx));
             let Some(run) = &txn.run else { continue };
             if !run.has_begun && (run.queued > soon || matches!(run.state, RunState::Overdue)) {

@@ -35,6 +35,8 @@ pub struct Counters {
     pub messages_handled: u64,
     /// Objects that it has asked for, let in, admitted, offered or passed on: a measure of its loop's work.
     pub objects_handled: u64,
+    /// Times that its periodic check has looked at a transaction.
+    pub txns_checked: u64,
     /// Links crossed by objects on their way to a transaction, counted by the sender.
     pub object_hops: u64,
     pub handoffs: u64,

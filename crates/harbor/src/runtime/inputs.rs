@@ -5,7 +5,7 @@ use super::inbox::Input;
 use harbor_core::Time;
 use harbor_core::client::TxnId;
 
-/// Transactions to end. Each kind takes a walk over those that wait, so they are ended together.
+/// Transactions to end, after the batch's submissions.
 #[derive(Default)]
 struct Unwanted {
     withdrawn: Vec<TxnId>,

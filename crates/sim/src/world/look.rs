@@ -254,6 +254,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;
     total.objects_handled += more.objects_handled;
+    total.txns_checked += more.txns_checked;
     total.object_hops += more.object_hops;
     total.rerouted += more.rerouted;
     total.handoffs += more.handoffs;
