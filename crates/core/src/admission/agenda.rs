@@ -62,7 +62,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_keeps_few_entries_beyond_those_of_live_transactions() {
+    fn an_agenda_keeps_few_entries_beyond_those_of_live_transactions() {
         let mut agenda = Agenda::default();
         for number in 1..10_000 {
             let is_live = |id: TxnId| id.0 == 0 || id.0 + 10 > number;
