@@ -67,6 +67,30 @@ fn a_busy_hub_sends_each_member_one_packet_a_tick_with_its_fragments_among_them(
 }
 
 #[test]
+fn a_busy_hub_wakes_its_members_a_few_at_a_time_also_after_it_has_stood_still() {
+    let mut story = Story::with(Setup { stores: true, ..Setup::new(24) }.with(|settings| {
+        (settings.timing.tick, settings.timing.epoch_interval, settings.cell_size) = (TICK, TICK, Some(24));
+    }));
+    story.settle();
+    let ((hub, _), nodes) = (story.hub_and_member(), story.nodes());
+    keep_busy(&mut story, &nodes, 10);
+    story.pause(hub);
+    keep_busy(&mut story, &nodes, 3);
+    story.resume(hub);
+    keep_busy(&mut story, &nodes, 10);
+    let promises = |story: &Story| {
+        Vec::from_iter(nodes.iter().map(|&node| story.node(node).unwrap().client().tick_by()))
+    };
+    let woken = Vec::from_iter((0..16).map(|_| {
+        let before = promises(&story);
+        story.run_for(TICK / 8);
+        before.iter().zip(promises(&story)).filter(|(old, new)| *old != new).count()
+    }));
+    assert!(woken.iter().sum::<usize>() >= nodes.len(), "{woken:?}");
+    assert!(woken.iter().all(|&count| count <= nodes.len() / 3), "{woken:?}");
+}
+
+#[test]
 fn an_idle_member_is_promised_no_tick_and_an_idle_cell_has_none() {
     let mut story = one_cell(TICK);
     let (busy, idle) = (story.plain_members()[0], story.plain_members()[1]);
@@ -131,7 +155,7 @@ fn skew(story: &Story, hubs: &[NodeId], span: Duration) -> Duration {
 fn busy_hubs_fall_into_step_though_their_clocks_differ() {
     let (story, hubs) = busy_port();
     assert!(hubs.windows(2).all(|pair| story.clock(pair[0]) != story.clock(pair[1])));
-    assert!(skew(&story, &hubs, TICK / 4) < TICK / 32);
+    assert!(skew(&story, &hubs, TICK / 8) < TICK / 32);
 }
 
 #[test]

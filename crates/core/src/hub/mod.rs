@@ -365,7 +365,7 @@ impl Hub {
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count).min(feed);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check
-            .min(self.tick.advance(cx, log.dealt(), &self.sessions))
+            .min(self.tick.advance(cx, &self.sessions))
             .min(admissions)
             .min(supplies)
             .min(self.turns.next_extension_due())

@@ -1,38 +1,44 @@
-//! The tick of a busy cell has two steps, half a tick apart. At the *exchange* the hub sends one packet to each other
-//! hub and to the root. At the *cell's step* it sends each busy member one, and that member answers with one. What is
-//! not urgent waits for its step. All hubs take them at one time (`link/steps.rs`), so work makes every connection.
+//! A busy cell's hub sends each busy member one packet a tick, and that member answers with one. What is not urgent
+//! waits for that packet. The hub serves a share of them at each look (`link/steps.rs`): members that all woke at once
+//! would queue for the cores, and hold up the hub.
 //!
-//! Each packet to a member promises another. So until it comes the member has no cause to wake, not even for a new
-//! transaction. Fragments cannot wait, so they bring the cell's step forward.
+//! Each of those packets promises another. So until it comes the member has no cause to wake, not even for a new
+//! transaction. A packet that could not wait does duty for one, and puts the next off.
 //!
 //! A cell with little load has no tick, and an idle member is sent none. Nothing here affects safety: a tick that is
-//! late or lost costs only time. `journal/tick.md` has the measurements.
+//! late or lost costs only time. `journal/steady-hubs.md` has the measurements.
 
 use super::sessions::SessionTable;
 use crate::context::Context;
-use crate::link::TickStep;
+use crate::link::{LOOKS_IN_A_TICK, TickStep};
 use crate::types::messages::ToMember;
-use crate::types::{Epoch, MemberIndex, Rare, Time};
+use crate::types::{MemberIndex, NodeId, Rare, Time};
 
 /// A member is busy if it begins a transaction once in so many ticks. A cell is, if its average member is.
 const BUSY_TICKS: u32 = 4;
+/// A promise is renewed within so many ticks, whatever else is sent. The member counts on it for one more.
+const RENEWAL_TICKS: u32 = 2;
+/// A hub makes up for so many looks that it has missed. One that misses more is full, and its members' ticks grow longer.
+const LOOKS_MADE_UP: u32 = 2;
 
 pub(super) struct Tick {
     /// A leaky bucket of the cell's transactions: when it will be empty.
     busy_until: Time,
-    /// The last epoch whose fragments have gone to the members.
-    dealt: Epoch,
     /// By member index, as far as any has been busy.
     members: Vec<Listener>,
     /// The cell's members, and those guests that are busy. No tick looks at an idle guest.
     audience: Vec<MemberIndex>,
     cell_size: usize,
+    /// The first of them that the last look had to pass over.
+    first_in_line: usize,
 }
 
 #[derive(Clone, Default)]
 struct Listener {
     busy_until: Time,
-    is_promised: bool,
+    /// When it was last promised a tick, if it awaits one.
+    promised_at: Option<Time>,
+    due: Time,
     is_in_audience: bool,
 }
 
@@ -40,10 +46,10 @@ impl Tick {
     pub fn new(members: usize) -> Tick {
         Tick {
             busy_until: Time(0),
-            dealt: Epoch(0),
             members: vec![Listener { is_in_audience: true, ..Listener::default() }; members],
             audience: (0..members as u16).map(MemberIndex).collect(),
             cell_size: members,
+            first_in_line: 0,
         }
     }
 
@@ -71,50 +77,95 @@ impl Tick {
     fn dismiss_idle_guests(&mut self, now: Time) {
         let is_idle = |index: &mut MemberIndex| {
             let guest = &mut self.members[usize::from(index.0)];
-            guest.is_in_audience = guest.is_promised || now < guest.busy_until;
+            guest.is_in_audience = guest.promised_at.is_some() || now < guest.busy_until;
             !guest.is_in_audience
         };
         self.audience.extract_if(self.cell_size.., is_idle).for_each(drop);
     }
 
     /// Call it last in a poll, so that all that is ready goes along. Returns when it next needs a call.
-    pub fn advance(&mut self, cx: &mut Context, dealt: Epoch, sessions: &SessionTable) -> Time {
+    pub fn advance(&mut self, cx: &mut Context, sessions: &SessionTable) -> Time {
         let steps = cx.outbox.pace.steps;
         // The tick may have become shorter, or have ended.
         self.busy_until = self.busy_until.min(cx.now + steps.tick * BUSY_TICKS * 2);
         if !cx.outbox.pace.is_in_step() && self.busy_until <= cx.now + steps.tick * BUSY_TICKS {
             return Time::NEVER;
         }
+        if cx.now < cx.outbox.pace.planned_look {
+            return cx.outbox.pace.planned_look;
+        }
+        if cx.now >= self.busy_until {
+            self.end(cx, sessions);
+            return Time::NEVER;
+        }
         if cx.now >= cx.outbox.pace.next_exchange {
+            cx.reached(Rare::CellTicks);
+            self.dismiss_idle_guests(cx.now);
             cx.outbox.pace.next_exchange = steps.after(cx.now, TickStep::Exchange);
         }
-        let (planned, next_exchange) = (cx.outbox.pace.next_cell_step, cx.outbox.pace.next_exchange);
-        let has_dealt = std::mem::replace(&mut self.dealt, dealt) != dealt;
-        if cx.now >= planned || has_dealt && planned < next_exchange {
-            let next = (cx.now < self.busy_until).then(|| steps.after(cx.now.max(planned), TickStep::Cell));
-            self.step_cell(cx, next, sessions);
-        }
-        let pace = &cx.outbox.pace;
-        if pace.is_in_step() { pace.next_cell_step.min(pace.next_exchange) } else { Time::NEVER }
+        self.serve_share(cx, sessions);
+        cx.outbox.pace.planned_look = steps.after(cx.now, TickStep::Look);
+        cx.outbox.pace.planned_look
     }
 
-    /// With no `next` step, the cell is busy no longer.
-    fn step_cell(&mut self, cx: &mut Context, next: Option<Time>, sessions: &SessionTable) {
-        cx.reached(Rare::CellTicks);
-        let span = cx.outbox.pace.steps.tick;
-        self.dismiss_idle_guests(cx.now);
+    fn serve_share(&mut self, cx: &mut Context, sessions: &SessionTable) {
+        let (steps, count) = (cx.outbox.pace.steps, self.audience.len());
+        let gap = steps.between_looks();
+        let looks = 1 + (cx.now - cx.outbox.pace.planned_look).as_micros() / gap.as_micros().max(1);
+        let looks = looks.min(u128::from(1 + LOOKS_MADE_UP)) as usize;
+        let (mut places, mut passed_over) = (looks * (count / LOOKS_IN_A_TICK as usize + 1), None);
+        // That is the look which is nearest to a tick later.
+        let next_after = |sent: Time| sent + (steps.tick - gap / 2);
+        let first = self.first_in_line.min(count);
+        for place in (first..count).chain(0..first) {
+            let index = self.audience[place];
+            let member = &mut self.members[usize::from(index.0)];
+            if cx.now < member.due {
+                continue;
+            }
+            let promises = cx.now < member.busy_until && sessions.is_attached(index);
+            if let Some(promised_at) = member.promised_at {
+                let due = next_after(cx.outbox.peers.sent_at(sessions.id(index)));
+                member.due = member.due.max(due.min(promised_at + steps.tick * RENEWAL_TICKS));
+            } else if promises {
+                member.due = cx.now;
+            } else {
+                continue;
+            }
+            if cx.now < member.due {
+                continue;
+            }
+            if places == 0 && cx.now < member.due + steps.tick {
+                passed_over.get_or_insert(place);
+                continue;
+            }
+            places = places.saturating_sub(1);
+            member.due = next_after(cx.now);
+            member.tell(cx, sessions.id(index), promises);
+        }
+        self.first_in_line = passed_over.unwrap_or_default();
+    }
+
+    fn end(&mut self, cx: &mut Context, sessions: &SessionTable) {
         for &index in &self.audience {
             let member = &mut self.members[usize::from(index.0)];
-            let promises = next.is_some() && cx.now < member.busy_until && sessions.is_attached(index);
-            if std::mem::replace(&mut member.is_promised, promises) || promises {
-                let next_us = promises.then(|| span.as_micros().try_into().unwrap_or(u32::MAX));
-                cx.send_now(sessions.id(index), ToMember::Tick { next_us });
-            } else {
-                cx.outbox.hurry(sessions.id(index));
+            if member.promised_at.is_some() {
+                member.tell(cx, sessions.id(index), false);
             }
+            member.due = Time(0);
         }
-        let pace = &mut cx.outbox.pace;
-        (pace.next_cell_step, pace.next_exchange) =
-            next.map(|next| (next, pace.next_exchange)).unwrap_or_default();
+        (cx.outbox.pace.planned_look, cx.outbox.pace.next_exchange) = Default::default();
+    }
+}
+
+impl Listener {
+    fn tell(&mut self, cx: &mut Context, id: NodeId, promises: bool) {
+        let tick = cx.outbox.pace.steps.tick;
+        let next_us = promises.then(|| tick.as_micros().try_into().unwrap_or(u32::MAX));
+        cx.send_now(id, ToMember::Tick { next_us });
+        self.promised_at = promises.then_some(cx.now);
+        cx.outbox
+            .peers
+            .hold_for_tick(id, if promises { cx.now + tick * (RENEWAL_TICKS + 1) } else { Time(0) });
     }
 }

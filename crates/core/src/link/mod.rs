@@ -40,7 +40,7 @@ pub(crate) use context::LinkContext;
 pub(crate) use health::LinkSpeed;
 pub(crate) use outbox::Outbox;
 pub(crate) use proofs::HeardHeartbeats;
-pub(crate) use steps::TickStep;
+pub(crate) use steps::{LOOKS_IN_A_TICK, TickStep};
 
 use crate::types::Rare;
 use crate::types::batch::Batch;

@@ -205,8 +205,7 @@ impl Outbox {
             link.used = true;
             self.used.push(to);
         }
-        link.due =
-            link.due.min(paced_by.map_or(Time(0), |timing| self.pace.due(&message, timing, link.last_sent)));
+        link.due = link.due.min(paced_by.map_or(Time(0), |timing| self.pace.due(&message, timing, link)));
         link.messages.push(message, self.packet_bytes);
         link.count += 1;
         self.first_due = if link.messages.has_backlog() { Time(0) } else { self.first_due.min(link.due) };

@@ -4,6 +4,7 @@
 //! What a node pays for is packets in all, so the fewer links of a kind it has, the more often each may be used.
 //! `journal/one-tick.md` has the measurements.
 
+use super::peers::Outgoing;
 use super::steps::{Steps, TickStep};
 use crate::types::Time;
 use crate::types::messages::{DirectoryMessage, Level, Message, ToHub};
@@ -27,7 +28,7 @@ pub(crate) struct Pace {
     pub epoch: Duration,
     pub steps: Steps,
     /// On a busy hub: its next steps. Both are long past on any other node.
-    pub next_cell_step: Time,
+    pub planned_look: Time,
     pub next_exchange: Time,
 }
 
@@ -56,24 +57,23 @@ impl Pace {
     pub fn next_look(&self, last_look: Time) -> Time {
         let next = match self.is_in_step() {
             true => self.steps.after(last_look, TickStep::Look),
-            false => last_look + self.steps.tick / 8,
+            false => last_look + self.steps.between_looks(),
         };
         next.min(last_look + LONGEST_NAP)
     }
 
-    /// When the message must leave, on a link that last carried a packet at `last_sent`.
-    pub(super) fn due(&self, message: &Message, timing: &Timing, last_sent: Time) -> Time {
+    /// When the message must leave on that link.
+    pub(super) fn due(&self, message: &Message, timing: &Timing, link: &Outgoing) -> Time {
+        let Outgoing { last_sent, held_until, .. } = *link;
         let per_child = || (timing.link_interval / 10).min(CHILD_INTERVAL);
+        let exchanges = || self.is_in_step() && self.has_exchanges(timing);
         let interval = match message {
-            Message::Directory(DirectoryMessage::Up(..)) | Message::Hub(_)
-                if self.is_in_step() && self.has_exchanges(timing) =>
-            {
-                return self.next_exchange;
-            }
-            Message::Member(_) | Message::Log(_) if self.is_in_step() => return self.next_cell_step,
-            // Requests come in bursts, and the orders must make the next exchange.
+            Message::Directory(DirectoryMessage::Up(..)) if exchanges() => return self.planned_look,
+            Message::Hub(_) if exchanges() => return self.next_exchange,
+            Message::Member(_) if self.is_in_step() => return held_until.max(self.planned_look),
+            Message::Log(_) if self.is_in_step() => return held_until.max(self.next_exchange),
             Message::Directory(DirectoryMessage::Down(..)) if self.has_exchanges(timing) => {
-                self.steps.tick / 8
+                self.steps.between_looks()
             }
             Message::Directory(
                 DirectoryMessage::Up(Level::Site, _) | DirectoryMessage::Down(Level::Hub, _),

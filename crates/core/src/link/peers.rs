@@ -29,6 +29,8 @@ pub(super) struct Outgoing {
     pub used: bool,
     pub sent: u64,
     pub last_sent: Time,
+    /// The peer is a member that has been promised a tick. What can wait goes with that, or else at this time.
+    pub held_until: Time,
 }
 
 #[derive(Default)]
@@ -72,6 +74,18 @@ impl Peers {
 
     pub fn heard_at(&self, peer: NodeId) -> Time {
         self.get(peer).map_or(Time(0), |peer| peer.health.heard)
+    }
+
+    pub fn sent_at(&self, peer: NodeId) -> Time {
+        self.get(peer).map_or(Time(0), |peer| peer.outgoing.last_sent)
+    }
+
+    pub fn hold_for_tick(&mut self, peer: NodeId, until: Time) {
+        self.0.get_mut(&peer).into_iter().for_each(|peer| peer.outgoing.held_until = until);
+    }
+
+    pub fn is_held_for_tick(&self, now: Time, peer: NodeId) -> bool {
+        self.get(peer).is_some_and(|peer| now < peer.outgoing.held_until)
     }
 
     pub(super) fn process(&self, peer: NodeId) -> Option<Incarnation> {

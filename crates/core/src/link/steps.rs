@@ -4,27 +4,16 @@
 use crate::types::Time;
 use std::time::Duration;
 
-/// What a busy hub does at a fixed point of each tick.
+/// Each further look costs a commit 1 µs at the hubs, and three of them save it 2 ms. See `journal/steady-hubs.md`.
+pub(crate) const LOOKS_IN_A_TICK: u32 = 8;
+
+/// What a busy hub does at fixed points of each tick.
 #[derive(Clone, Copy)]
 pub(crate) enum TickStep {
-    /// It sends one packet to each hub and to the root. Epochs close at this step.
-    Exchange,
-    /// It sends one packet to each member. The others' packets have come by then, and the answers are in time for the
-    /// next exchange.
-    Cell,
-    /// It reads its sockets. Both other steps begin with that.
+    /// It reads its sockets, passes requests on to the root, and sends a share of its members their packets.
     Look,
-}
-
-impl TickStep {
-    /// In eighths of a tick: when it first comes, and how often.
-    fn timetable(self) -> (u64, u64) {
-        match self {
-            TickStep::Exchange => (0, 8),
-            TickStep::Cell => (4, 8),
-            TickStep::Look => (0, 2),
-        }
-    }
+    /// At the first look, it also closes its epoch and sends each other hub one packet.
+    Exchange,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,10 +27,16 @@ pub(crate) struct Steps {
 impl Steps {
     /// The first such step that is later than `time`.
     pub fn after(&self, time: Time, step: TickStep) -> Time {
-        let eighth = (self.tick.as_micros() as u64 / 8).max(1);
-        let (first, every) = step.timetable();
-        let into = time.0.wrapping_add(self.offset_us).wrapping_add((8 - first) * eighth) % (every * eighth);
-        time + Duration::from_micros(every * eighth - into)
+        let looks = match step {
+            TickStep::Look => 1,
+            TickStep::Exchange => u64::from(LOOKS_IN_A_TICK),
+        };
+        let every = looks * (self.between_looks().as_micros() as u64).max(1);
+        time + Duration::from_micros(every - time.0.wrapping_add(self.offset_us) % every)
+    }
+
+    pub fn between_looks(&self) -> Duration {
+        self.tick / LOOKS_IN_A_TICK
     }
 
     /// The exchange that is nearest to `time`.
@@ -61,10 +56,7 @@ mod tests {
         for ahead_us in [0, 1234, 987_654_321] {
             let steps = Steps { tick: TICK, offset_us: 0u64.wrapping_sub(ahead_us) };
             let at = |step| steps.after(Time(ahead_us + 80_100), step).0 - ahead_us;
-            assert_eq!(
-                [TickStep::Look, TickStep::Cell, TickStep::Exchange].map(at),
-                [82_000, 84_000, 88_000]
-            );
+            assert_eq!([TickStep::Look, TickStep::Exchange].map(at), [81_000, 88_000]);
         }
     }
 

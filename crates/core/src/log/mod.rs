@@ -290,11 +290,6 @@ impl Log {
         self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.durable)
     }
 
-    /// On a hub: its cell has been sent the fragments of every epoch through this one.
-    pub fn dealt(&self) -> Epoch {
-        self.writer().map(|writer| writer.fanout.dealt()).unwrap_or_default()
-    }
-
     /// On a hub: every epoch through this one is durable, and applied to this node's shards.
     pub fn applied(&self) -> Epoch {
         self.writer().and_then(LogWriter::epochs).map_or(Epoch(0), |epochs| epochs.applied)

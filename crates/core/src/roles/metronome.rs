@@ -4,7 +4,6 @@
 //! Nothing here affects safety, and nobody waits for an answer.
 
 use crate::context::Context;
-use crate::link::TickStep;
 use crate::types::messages::Beat;
 use crate::types::view::View;
 use crate::types::{NodeId, Time};
@@ -51,10 +50,7 @@ impl Metronome {
                     cx.outbox.pace.steps.offset_us = (Time(now_us) + took / 2).0.wrapping_sub(cx.now.0);
                 }
                 self.gap = (self.gap * 2).min(LONGEST_GAP);
-                // At the look after its cell's step a hub has little to do, so the question leaves promptly.
-                let steps = cx.outbox.pace.steps;
-                self.next_question =
-                    steps.after(steps.after(cx.now + self.gap, TickStep::Cell), TickStep::Look);
+                self.next_question = cx.now + self.gap;
             }
             Beat::Length { tick_us } => cx.outbox.pace.steps.tick = Duration::from_micros(tick_us.into()),
         }

@@ -216,7 +216,7 @@ impl Timing {
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = (Duration::from_micros(7) * nodes as u32).max(link_interval * 3);
         let epoch_interval = for_the_disk.max(for_the_hubs);
-        let packed_epoch_interval = (Duration::from_micros(23) * neighbours as u32).max(for_the_hubs);
+        let packed_epoch_interval = (Duration::from_micros(12) * neighbours as u32).max(for_the_hubs);
         let longest_epoch_interval = epoch_interval.max(link_interval * 8);
         // Packets that leave the machine cost more, and only their links ever stand still.
         let is_spread = neighbours < nodes;

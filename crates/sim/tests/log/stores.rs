@@ -274,6 +274,24 @@ fn trap_77_a_hub_that_is_cut_off_from_its_members_acknowledges_nothing() {
 }
 
 #[test]
+fn a_majority_that_is_heard_speaks_for_the_rest_of_a_quorum_and_a_minority_does_not() {
+    holds_only_without(&[Bug::CountUnheardSharer], |seed, planted| {
+        let setup = Setup::new(15).seed(seed).with(|settings| settings.cell_size = Some(15));
+        let mut story = in_stores(setup, planted);
+        assert!(story.view().write_quorum() > 9);
+        let ((hub, others), is_majority) = (hub_and_others(&story), seed % 2 == 0);
+        others[6 + usize::from(is_majority)..].iter().for_each(|&member| story.pause(member));
+        let booking = story.submit(hub, txn().add("berth", 1));
+        let ended = story.wait_for(booking);
+        if is_majority {
+            assert!(ended.outcome == Outcome::Committed && ended.ended_at - ended.submitted_at < ms(150));
+        } else {
+            assert_ne!(ended.outcome, Outcome::Committed);
+        }
+    });
+}
+
+#[test]
 fn trap_74_a_keeper_that_is_killed_or_frozen_takes_only_itself_and_another_takes_over() {
     for seed in 0..20 {
         let mut story = racks(3, seed, None);

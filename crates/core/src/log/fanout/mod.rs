@@ -17,7 +17,7 @@ use crate::types::Rare;
 use crate::types::memory::Memory;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
-use crate::types::recovery_point::{ENDLESS, Progress, before};
+use crate::types::recovery_point::{ENDLESS, Progress};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 use fetches::FetchRelay;
@@ -34,7 +34,7 @@ pub(super) struct Fanout {
     /// In the order of the cell's members.
     streams: Vec<MemberStream>,
     stores: Vec<StoreStream>,
-    /// Whether any member may have a pack that is marked, and that it is not counted for.
+    /// Whether any member may have stored an epoch, or have a pack that is marked, and not be counted for it.
     has_uncounted: bool,
     rooms: Rooms,
     fetches: FetchRelay,
@@ -105,16 +105,6 @@ impl Fanout {
 
     fn log_start(&self) -> Epoch {
         self.progress.map_or(Epoch(0), |progress| progress.log_start)
-    }
-
-    /// The last epoch of which every hub's fragments have come, and so gone on to the cell. Zero while
-    /// all of it is in stores.
-    pub fn dealt(&self) -> Epoch {
-        if self.state.in_stores >= self.state.answering.max(1) {
-            return Epoch(0);
-        }
-        let whole = self.slots.iter().take_while(|slot| slot.missing == 0).count();
-        before(Epoch(self.first.unwrap_or_default().0 + whole as u64))
     }
 
     pub fn table_bytes(&self) -> Option<u64> {
@@ -258,7 +248,10 @@ impl Fanout {
     }
 
     pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
-        self.count_sharers(cx, view);
+        if self.has_uncounted {
+            self.count_sharers(cx, view);
+            self.recount(cx);
+        }
         cx.quorum_is_in_stores = usize::from(self.quorum.cluster.in_stores) >= self.quorum.need;
         if cx.now >= self.check_at {
             self.check(cx, view);
@@ -334,7 +327,7 @@ impl Fanout {
                 }
                 stream.note_sent(Dealt { epoch, at: cx.now, bytes: 0, is_packed: true }, keeping.sent_start);
                 self.has_uncounted |= epoch <= keeping.confirmed;
-                if !cx.outbox.pace.is_in_step() {
+                if !cx.outbox.peers.is_held_for_tick(cx.now, stream.member) {
                     stream.ping(cx);
                 }
                 continue;
@@ -359,27 +352,31 @@ impl Fanout {
         if !was_answering {
             self.review_cell(cx);
         }
-        let (quota, everyone) = (self.quorum.quota(self.state.answering), self.state.answering);
         for &epoch in epochs.iter().filter(|&&epoch| epoch > self.quorum.durable) {
-            let Some(slot) = self.index_of(epoch).and_then(|index| self.slots.get_mut(index)) else {
-                continue;
-            };
-            if !std::mem::replace(&mut slot.stored[member], true) {
-                slot.count += 1;
-                // Telling wakes other hubs, and a cell's answers come close together, so try to tell only
-                // once.
-                let wait = match slot.count {
-                    count if count >= everyone => Duration::ZERO,
-                    // A busy hub hears them in a few looks anyway, and the next may be too late for a step.
-                    count if count == quota && cx.outbox.pace.is_in_step() => Duration::ZERO,
-                    count if count >= quota && slot.told < quota => linger(cx) / 4,
+            if let Some(slot) = self.index_of(epoch).and_then(|index| self.slots.get_mut(index)) {
+                slot.heard += u16::from(!std::mem::replace(&mut slot.stored[member], true));
+                self.has_uncounted = true;
+            }
+        }
+        self.send_batches(cx, view, member);
+        self.plan_check(cx);
+    }
+
+    /// Telling wakes other hubs, and a cell's answers come close together, so try to tell only once.
+    fn recount(&mut self, cx: &Context) {
+        let (quota, everyone) = (self.quorum.quota(self.state.answering), self.state.answering);
+        for slot in &mut self.slots {
+            let count = self.quorum.count_for(slot.heard, std::mem::take(&mut slot.unheard));
+            if count > slot.count {
+                slot.count = count;
+                let wait = match count {
+                    _ if count >= everyone => Duration::ZERO,
+                    _ if count >= quota && slot.told < quota => linger(cx) / 4,
                     _ => linger(cx),
                 };
                 self.tell_at = self.tell_at.min(cx.now + wait);
             }
         }
-        self.send_batches(cx, view, member);
-        self.plan_check(cx);
     }
 
     fn tell(&mut self, cx: &mut Context) {

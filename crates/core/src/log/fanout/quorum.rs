@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 pub(super) struct Quorum {
     /// The write quorum.
     pub need: usize,
+    majority: usize,
     /// Every epoch through this one has that many acknowledgements.
     pub durable: Epoch,
     /// For later epochs, by cell. Only an aggregator has these, and the cells' states.
@@ -28,6 +29,7 @@ impl Quorum {
     pub fn new(view: &View, own: &Cell, need: usize) -> Quorum {
         Quorum {
             need,
+            majority: view.members.len() / 2 + 1,
             durable: Epoch(0),
             counts: BTreeMap::new(),
             cells: vec![CellState::default(); view.cells.len()],
@@ -89,6 +91,13 @@ impl Quorum {
         {
             self.durable = entry.remove_entry().0;
         }
+    }
+
+    /// What a cell counts for, if so many of its members have an epoch. Those that have been `heard` speak for some that
+    /// have not, but only for so many that any quorum has a majority that was heard.
+    pub fn count_for(&self, heard: u16, unheard: u16) -> u16 {
+        let most = usize::from(heard) * self.need.max(self.majority) / self.majority;
+        most.min(usize::from(heard + unheard)) as u16
     }
 
     /// A cell's share of the acknowledgements: if every cell reaches its own, the epoch is durable.

@@ -17,6 +17,10 @@ pub(super) struct EpochSlot {
     pub common: Option<Arc<ByteBuf>>,
     /// By member.
     pub stored: Vec<bool>,
+    /// How many of those are true.
+    pub heard: u16,
+    /// Only while a hub counts: the members whose packs are marked, but who have not spoken since.
+    pub unheard: u16,
     pub count: u16,
     pub told: u16,
 }
@@ -24,7 +28,16 @@ pub(super) struct EpochSlot {
 impl EpochSlot {
     pub fn new(hubs: usize, members: usize) -> EpochSlot {
         let (cell_fragments, stored) = (vec![None; hubs], vec![false; members]);
-        EpochSlot { cell_fragments, missing: hubs, common: None, stored, count: 0, told: 0 }
+        EpochSlot {
+            cell_fragments,
+            missing: hubs,
+            common: None,
+            stored,
+            heard: 0,
+            unheard: 0,
+            count: 0,
+            told: 0,
+        }
     }
 
     pub fn block_lens(&self) -> impl Iterator<Item = usize> + Clone {

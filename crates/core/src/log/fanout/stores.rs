@@ -3,8 +3,8 @@
 //! Invariant: a member counts for an epoch only if its keeper has marked that and found no seal, and the member's
 //! directory has a bookmark of the tenure. That alone keeps writes safe.
 //!
-//! Invariant: it must also have been heard since the epoch was whole. So a hub that is cut off from its members
-//! acknowledges nothing, though it writes their store. A busy member speaks in every tick anyway, and any other is pinged.
+//! Invariant: a majority must also have been heard since the epoch was whole. So hubs that are cut off from their members
+//! acknowledge nothing, though they write the stores. A busy member speaks in every tick anyway, and any other is pinged.
 
 use super::Fanout;
 use super::keeping::StoreStream;
@@ -189,11 +189,9 @@ impl Fanout {
         self.retire();
     }
 
-    /// Counts the members whose packs are marked, as soon as each has been heard.
+    /// Counts the members whose packs are marked.
     pub(super) fn count_sharers(&mut self, cx: &mut Context, view: &View) {
-        if !std::mem::take(&mut self.has_uncounted) {
-            return;
-        }
+        let mut has_unheard = false;
         for member in 0..self.streams.len() {
             let stream = &self.streams[member];
             let Some(keeping) = stream.store().and_then(|store| self.stores[store].keeping.as_ref()) else {
@@ -203,14 +201,23 @@ impl Fanout {
             let marked = packed.take_while(|sent| sent.epoch <= keeping.confirmed);
             let heard = marked.clone().take_while(|sent| stream.is_heard(cx, sent.at));
             let epochs: SmallVec<[Epoch; 2]> = heard.map(|sent| sent.epoch).collect();
-            if marked.count() > epochs.len() {
-                self.has_uncounted = true;
+            let mut lacks_word = false;
+            for sent in marked.skip(epochs.len()) {
+                lacks_word = true;
+                let slot = self.index_of(sent.epoch).and_then(|index| self.slots.get_mut(index));
+                if let Some(slot) = slot.filter(|slot| !slot.stored[member] && stream.is_answering()) {
+                    slot.unheard += 1;
+                }
+            }
+            if lacks_word {
+                has_unheard = true;
                 self.streams[member].ping(cx);
             }
             if !epochs.is_empty() {
                 self.count(cx, view, member, &epochs);
             }
         }
+        self.has_uncounted = has_unheard;
     }
 
     /// Replaces the keepers that have failed. And when packs have paused, or are slow, members hear of the last ones.
@@ -253,7 +260,11 @@ impl MemberStream {
     /// Makes sure that the member will be heard after the last epoch that was dealt to it.
     pub fn ping(&mut self, cx: &mut Context) {
         if std::mem::replace(&mut self.pinged_before, self.next) < self.next && self.member != cx.me {
-            cx.send_if(!cx.outbox.pace.is_in_step(), self.member, ToLogServer::Ping);
+            cx.send_if(
+                !cx.outbox.peers.is_held_for_tick(cx.now, self.member),
+                self.member,
+                ToLogServer::Ping,
+            );
         }
     }
 
