@@ -3,6 +3,8 @@
 **Decision.** A busy hub sends to the other hubs and the root at one step of [the tick](tick.md), and to its members half a tick later. It reads its sockets four times a tick, or at once while it has turns of the ring.
 Hubs learn the phase and the length from the root. A cluster of 500 nodes or more on one crowded machine has twelve cells, and twelve hubs send each other their counts.
 
+[Steady hubs](steady-hubs.md) have since replaced the cell's step.
+
 **The flat job now holds its rate on a slow host, but misses 1.6 times the floor.** The peak is at its edge. [The whole runs](#whole-runs) are below.
 
 The other runs are of 600 processes on 32-core EPYC virtual machines, with a million objects, for 4 or 5 s. Each is **one run,** and all verified. Waits are p50 / p99 in ms. In so short a run the logs are still growing.

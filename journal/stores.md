@@ -25,7 +25,7 @@ But every promise speaks of a member's own directory. That may be emptied, damag
 | A member closes its bookmarks before it reports to another view | A late mark looks like another branch of the log |
 | A member makes a bookmark only when it has written all earlier epochs that it was sent | Its disk shows an epoch and lacks the one before, which recovery takes for a put-back disk |
 | Each head says how far each member's directory was known to be | A directory that was put back would list what the store has gained since, and hide that |
-| A member counts only if its hub has heard it since the epoch closed | Hubs that are cut off go on acknowledging for everybody |
+| A quorum has [a majority](steady-hubs.md#who-must-be-heard) that their hubs have heard since the epoch was whole | Hubs that are cut off go on acknowledging for everybody |
 
 A store that is missing, or older than a bookmark says, makes its member count as damaged. That is not stored: when the store is back, so is the member.
 A keeper frees packs without asking the members, so a slice that cannot be read is only a suspect, until another look shows that the log still needs it.

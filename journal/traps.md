@@ -71,4 +71,4 @@ Each of these broke a draft of the design. Each has tests named `trap_N_...`: ru
 | 71 | A hub counts a write, and dies before it tells the member | The member reads the store's marks before it reports |
 | 74 | A frozen keeper's write lands much later | Each tenure has files of its own |
 | 75 | A restarted member reads a mark that is only in the page cache | The pack was synced before the mark, and the member counts it only once its own bookmark has it |
-| 77 | All hubs are cut off, and go on writing for everybody | A member of a store counts for an epoch only if it has been heard since |
+| 77 | All hubs are cut off, and go on writing for everybody | An epoch's quorum in stores has a majority that has been heard since |

@@ -1,0 +1,52 @@
+# Steady hubs
+
+**Decision.** A busy hub looks at its sockets eight times a tick. At each look it passes requests on to the root, and sends an eighth of its members their packets. It closes an epoch in each tick.
+A packet that could not wait does duty for that member's tick. And a quorum in stores needs only a majority that has been heard. This replaces [the cell's step](steps.md), at which all members woke at once.
+
+The code is `hub/tick.rs`, `link/steps.rs` and `Quorum::count_for`. Waits are p50 / p99 in ms.
+
+## The problem
+With [stores](log-path.md) the flat job had 54 / 74, and [the floor](floor.md) 28 / 41. By the timetable a commit takes four ticks of 7.5 ms, and it took six or seven.
+We traced when in a tick each hub and member ran. **The timetable could not be kept at any length of the tick.** A hub works for 0.6 of a tick. Its members, who all wake at once, fill the cores for another 0.4. A wide hop adds 2.2 ms.
+Those three follow each other, and the first two grow with the tick. So work missed its step at random, and each miss cost a whole tick. The floor keeps the same timetable only because it is half as dear.
+
+## Each change
+`shift-change` with a million objects, on 600 processes and a 32-core EPYC, for 6 s after 9, with the thin link. Each row has two runs, some minutes apart, and all verified.
+Brackets have the share of time that the host stole, where it was over 1%. *Durable* is the median time from an epoch's close. [The patch](../experiments/log-path/steady.patch) has the switches and the traces.
+
+| | Waits | Durable | µs a commit | At hubs | A member waits for a core, % |
+|---|--:|--:|--:|--:|--:|
+| 682c3d09 | 54 / 74; 53 / 74 | 21 | 129 | 47 | 9.4 |
+| Heard since the epoch *began*, and keepers at a hub's priority | 48 / 68; 48 / 67 | 17 | 127 | 46 | 8.5 |
+| ... the cell's step at 5/8 of the tick | 53 / 73; 52 / 71 | 16 | 129 | 47 | 7.9 |
+| ... ... an epoch in each tick | 50 / 70; 50 / 70 | 18 | 143 | 52 | 10 |
+| ... ... ... at 6/8, with two exchanges a tick | 50 / 69; 52 / 73 (2.3) | 20 | 147 | 54 | 11 |
+| ... ... ... at 5/8, with hubs and keepers in real time (`SCHED_FIFO`) | 49 / 68; 50 / 71 | 17 | 140 | 50 | 20 |
+| The second row, but **a quarter of the cell at each look,** with requests at each too, and two exchanges | 49 / 66 (2.9); 51 / 70 (6.2) | 18 | 142 | 53 | 4.8 |
+| ... **an epoch in each tick** | 60 / 170 (6.4); 45 / 64 (1.7) | 17 | 150 | 55 | 5.0 |
+| ... ... four exchanges | 61 / 259 (6.6); 42 / 57 | 15 | 140 | 51 | 3.8 |
+| ... ... **one exchange** | 47 / 68 (2.0); 42 / 56 | 15 | 136 | 49 | 3.8 |
+| ... ... half the cell at every other look | 44 / 61; 43 / 59 | 15 | 146 | 54 | 4.4 |
+| ... ... a tick of 6 ms | 39 / 54; 40 / 62 | 15 | 158 | 58 | 5.8 |
+| ... ... in real time | 43 / 60; 42 / 59 | 15 | 143 | 51 | 10 |
+| ... ... hubs wake for every packet | 40 / 53; 39 / 51 | 12 | 159 | 66 | 6.0 |
+| ... ... **eight looks** | 40 / 53; 41 / 56 | 13 | 150 | 58 | 3.2 |
+
+Where a row's first run was spoilt, the other columns are of its second. An epoch in each tick gains nothing while all members wake at once, and about 9 ms once they do not.
+Further exchanges gain nothing, since objects ride on the counts too. The simulator agrees with the last row to a millisecond.
+
+## Who must be heard
+A hub counted a member of a store only once it had heard from it since the epoch was whole. That keeps hubs that are cut off from acknowledging. But a quorum is 500 of 600, so it took most of a tick.
+
+| Option | Verdict |
+|---|---|
+| Heard since the epoch began to arrive | The trials' rule. For some milliseconds after a cut, a hub could acknowledge what was submitted after it. Refused |
+| A second count, of those heard | One more field to add up |
+| **Each member that is heard speaks for 500 / 301 of them** | Each cell applies it alone, and any quorum then has a majority that was heard. With k = 1 it is the old rule |
+
+Writes never rested on this rule, and the model does not have it. A member that is spoken for must still have its bookmark, and a pack that is marked.
+
+## Wrong guesses
+- **That a later step would let more work make it.** It won 3 to 5 ms in single runs before, and lost as much here.
+- **That hubs were late because members took their cores.** In real time they never wait for one, and nothing is gained: the members wait instead.
+- **That steps must be in phase to be quick.** Only the epochs' closing is.
