@@ -173,6 +173,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | Using it | |
 |---|---|
 | [The library's front](library.md), [typed values](typed-values.md), [the envelope](envelope.md) | The Rust interface, types that change, and keys that Rust and Redis share |
+| [The thin table](thin-table.md) | Small values lie packed, in parts that split |
 | [The memory limit](memory-limit.md) | Workers go on in a full cluster, and waste takes no room |
 | [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |
 | [One state and one time](one-time.md) | How a run, a snapshot and a listing judge expiry |

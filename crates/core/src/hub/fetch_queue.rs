@@ -88,6 +88,9 @@ impl FetchQueue {
         while let Some((_, object, to)) = self.refills.pop_front_if(|(epoch, ..)| *epoch <= log.applied()) {
             self.fetches.push((object, Destination::Refill(to)));
         }
+        if self.fetches.len() > 1 {
+            log.prefetch(self.fetches.iter().map(|&(object, _)| object));
+        }
         let is_ready = |(object, _): &mut (ObjectId, Destination)| !log.is_rebuilding_here(*object);
         for (object, to) in self.fetches.extract_if(.., is_ready) {
             if self.view.home_of(object) != cx.me {

@@ -21,7 +21,7 @@ const PIECES_FROM: Format = Format(31);
 const SEAL_BYTES: usize = 4;
 
 /// About how many bytes an object with this value takes in a block.
-pub(super) fn weight(value: &Value) -> usize {
+pub(super) fn weight(value: &[u8]) -> usize {
     value.len() + crate::types::memory::OBJECT_OVERHEAD
 }
 

@@ -24,7 +24,7 @@ pub(super) struct Census {
     /// These three are for the [`Summary`].
     last_swept: Option<i64>,
     pub written: Epoch,
-    pub writes: u64,
+    writes: u64,
     pub chunks: ChunkIndex,
 }
 
@@ -58,6 +58,10 @@ impl Census {
             true => Appraisal::default(),
             false => appraise(sift(id_keys, object, value).as_deref().unwrap_or(value)),
         }
+    }
+
+    pub fn are_alike(&self, old: &[u8], new: &[u8]) -> bool {
+        (self.appraiser.are_alike)(old, new)
     }
 
     pub fn add(&mut self, object: ObjectId, appraisal: Appraisal, bytes: usize) {
@@ -106,6 +110,10 @@ impl Census {
 
     /// An object was `old`, and is `new` from `epoch` on.
     pub fn note_write(&mut self, old: Appraisal, new: Appraisal, epoch: Epoch) {
+        self.writes += 1;
+        if self.written >= epoch {
+            return;
+        }
         let is_removed = new.count == 0 && new.ends.is_none_or(|end| end <= LONG_PAST);
         match old.ends {
             _ if old.lists_garbage || new.lists_garbage => {}
@@ -164,15 +172,22 @@ mod tests {
     fn a_census_always_agrees_with_a_walk_of_its_table() {
         let (mut rng, mut table) = (
             fastrand::Rng::with_seed(1),
-            ShardObjects::new(1, Appraiser { appraise, ..Appraiser::default() }),
+            ShardObjects::new(
+                200,
+                Appraiser {
+                    appraise,
+                    are_alike: |old, new| old.first() == new.first(),
+                    ..Appraiser::default()
+                },
+            ),
         );
         let objects = Vec::from_iter((0..8).map(|_| ObjectId::from_hash(rng.u64(..))));
         for _ in 0..5000 {
             let (value, date) = (vec![rng.u8(..12); rng.usize(..3) * 40], rng.i64(0..10));
-            table.overwrite(objects[rng.usize(..8)], ValueRef::Packed(&value), Epoch(1));
+            table.write(objects[rng.usize(..8)], ValueRef::Packed(&value), Epoch(1));
             table.census.set_date(date);
             let all =
-                || table.iter().map(|(_, stored)| (appraise(&stored.value), weight(&stored.value) as u64));
+                || table.iter().map(|(_, stored)| (appraise(stored.bytes()), weight(stored.bytes()) as u64));
             let ended = || all().filter(|(it, _)| it.ends.is_some_and(|ends| ends < date));
             assert_eq!(
                 table.census.summary(Epoch(1)).count,

@@ -366,6 +366,11 @@ impl Log {
             .read(object)
     }
 
+    /// On a home, before it reads these. It helps with the first few, in its first shard.
+    pub fn prefetch(&self, objects: impl Iterator<Item = ObjectId> + Clone) {
+        self.own_shards().take(1).for_each(|shard| shard.objects.prefetch(objects.clone()));
+    }
+
     pub fn log_bytes(&self) -> u64 {
         self.server.store().log_bytes()
     }

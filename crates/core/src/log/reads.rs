@@ -6,6 +6,7 @@
 
 use super::replica::Replicas;
 use crate::context::Context;
+use crate::table::{PREFETCH_GROUP, Stored};
 use crate::types::messages::{HomeAnswer, HomeQuestion, ToHub};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -59,7 +60,7 @@ impl Questions {
                 true => read_past(view, replicas, question),
                 false => read(view, replicas, question),
             };
-            // Values are shared, so its own hub's cost nothing.
+            // Large values are shared, so its own hub's cost little.
             if hub != cx.me {
                 withhold_largest(&mut answer, cx.settings.limits.window_bytes / view.cells.len());
             }
@@ -92,11 +93,13 @@ fn read(view: &View, replicas: &Replicas, question: HomeQuestion) -> HomeAnswer 
     let left_out = objects.extract_if(.., |&mut (object, _)| !replica(object).is_complete());
     let left_out = left_out.map(|(object, _)| object).collect();
     let changed = objects.iter().enumerate().filter_map(|(place, &(object, known_as_of))| {
-        table(object).prefetch_ahead(|steps| Some(objects.get(place + steps)?.0));
+        if place.is_multiple_of(PREFETCH_GROUP) {
+            table(object).prefetch(objects[place..].iter().map(|&(object, _)| object));
+        }
         match table(object).get(object) {
             // No write is later than the epoch in which an object counts as logged.
-            Some(stored) if known_as_of != Epoch(0) && stored.logged <= known_as_of => None,
-            stored => Some((object, stored.map_or(Value::ABSENT, |stored| stored.value.clone()))),
+            Some(stored) if known_as_of != Epoch(0) && stored.logged() <= known_as_of => None,
+            stored => Some((object, stored.map_or(Value::ABSENT, Stored::to_value))),
         }
     });
     HomeAnswer { cutoff, is_follow_up, changed: changed.collect(), withheld: Vec::new(), left_out }

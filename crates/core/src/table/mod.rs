@@ -2,10 +2,12 @@
 
 mod number_map;
 mod object_map;
+mod packed;
 mod slab;
 
 pub(crate) use number_map::NumberMap;
 pub(crate) use object_map::ObjectMap;
+pub(crate) use packed::{NewValue, PREFETCH_GROUP, PackedTable, PageSize, Stored};
 pub(crate) use slab::{Slab, SlabIndex};
 
 use crate::types::ObjectId;

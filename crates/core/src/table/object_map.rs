@@ -12,6 +12,7 @@ use crate::types::prefetch;
 
 const FEWEST_CELLS: usize = 8;
 
+#[derive(Clone)]
 pub(crate) struct ObjectMap<V> {
     cells: Box<[Option<(ObjectId, V)>]>,
     len: usize,
@@ -24,6 +25,16 @@ impl<V> Default for ObjectMap<V> {
 }
 
 impl<V> ObjectMap<V> {
+    /// It takes so many objects, and some more, before it grows.
+    pub fn with_room(len: usize) -> ObjectMap<V> {
+        ObjectMap { cells: std::iter::repeat_with(|| None).take(len * 7 / 4).collect(), len: 0 }
+    }
+
+    #[cfg(test)]
+    pub fn allocated_bytes(&self) -> usize {
+        size_of_val(&*self.cells)
+    }
+
     /// Starts to bring the object's cell and its neighbours into the cache, and does not wait for them.
     pub fn prefetch(&self, object: ObjectId) {
         let (first, stride) = (self.first_choice(object), 32usize.div_ceil(size_of::<(ObjectId, V)>()));
@@ -61,7 +72,7 @@ impl<V> ObjectMap<V> {
         self.len
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &V)> + Clone {
         self.cells.iter().flatten().map(|(object, value)| (*object, value))
     }
 

@@ -89,12 +89,6 @@ pub struct Value(Option<Arc<[u8]>>);
 impl Value {
     pub const ABSENT: Value = Value(None);
 
-    /// Overwrites it in place, and returns true, if it is as long as that and nobody shares it.
-    pub(crate) fn overwrite(&mut self, with: &[u8]) -> bool {
-        let bytes = self.0.as_mut().filter(|bytes| bytes.len() == with.len()).and_then(Arc::get_mut);
-        bytes.map(|bytes| bytes.copy_from_slice(with)).is_some()
-    }
-
     /// Prefetches a small value with its reference counts, or enough of a large one for the processor to go
     /// on by itself.
     pub(crate) fn prefetch(&self) {

@@ -13,6 +13,8 @@ pub const LONG_PAST: i64 = 0;
 pub struct Appraiser {
     /// It must depend on the bytes alone.
     pub appraise: fn(&[u8]) -> Appraisal,
+    /// A quick test. It may hold only for two values that are sifted and appraised alike in any object.
+    pub are_alike: fn(&[u8], &[u8]) -> bool,
     /// A value without what does not belong in that object, which is not to be appraised. `None` if all does.
     pub sift: fn(&IdKeys, ObjectId, &[u8]) -> Option<Value>,
     pub id_keys: IdKeys,
@@ -58,6 +60,7 @@ impl Default for Appraiser {
     fn default() -> Appraiser {
         Appraiser {
             appraise: |_| Appraisal { count: 1, ..Appraisal::default() },
+            are_alike: |_, _| false,
             sift: |_, _, _| None,
             id_keys: IdKeys::NONE,
             date: || 0,

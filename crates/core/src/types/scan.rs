@@ -15,7 +15,7 @@ pub enum Scan {
     /// Goes on with a `Snapshot`, from the cursor of its last page.
     SnapshotFrom { cursor: u64 },
     /// `SnapshotFrom` or `Live`, with only the objects that [have such a name](super::memory::Appraiser::is_named). A page
-    /// looks at as many objects as any other, and so may be empty.
+    /// passes over only so many others, and so may be empty.
     ByPrefix { prefix: Value, cursor: u64, of_snapshot: bool },
     /// One page of the objects that [end](super::memory::Appraisal::ends) between these dates. Delete them to get the next.
     Ended { from: i64, before: i64 },

@@ -334,6 +334,17 @@ impl Limits {
         self.segment_bytes.div_ceil(32) as usize
     }
 
+    /// Has a hub keep no more idle objects than this. It may hold the values of two more windows.
+    pub fn fit_hub_to(&mut self, bytes: usize) {
+        self.resting_bytes = self.resting_bytes.min(bytes);
+        self.table_bytes = self.table_bytes.min(bytes.saturating_add(2 * self.window_bytes));
+    }
+
+    /// About where a part of a shard's table splits.
+    pub(crate) fn part_bytes(&self) -> usize {
+        self.segment_bytes.div_ceil(2) as usize
+    }
+
     pub(crate) fn light_bytes_in(window_bytes: usize) -> usize {
         window_bytes / 4096
     }

@@ -146,8 +146,8 @@ impl Harbor {
         self.scan_of(Database::SHARED, cursor, count)
     }
 
-    /// As [`Harbor::scan`], of the keys that begin with `prefix`. The homes still look at about `count` keys for each page,
-    /// but send only those.
+    /// As [`Harbor::scan`], of the keys that begin with `prefix`. The homes still look at every key, but send only
+    /// those. A page may be empty.
     pub fn scan_by_prefix(&self, prefix: impl AsRef<[u8]>, cursor: u64, count: usize) -> Result<Page> {
         let (prefix, listing) = (prefix.as_ref(), Listing::Values(Database::SHARED));
         let scan = Scan::ByPrefix { prefix: prefix.into(), cursor, of_snapshot: false };
@@ -358,7 +358,9 @@ mod tests {
         );
         harbor.atomically(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, "1"))).unwrap();
         let scan = Scan::ByPrefix { prefix: b"ship 299"[..].into(), cursor: 0, of_snapshot: false };
-        assert_eq!(harbor.page(scan, 10_000, Listing::Everything).unwrap().objects.len(), 11);
+        // Only those count towards a page.
+        let page = harbor.page(scan, 20, Listing::Everything).unwrap();
+        assert_eq!((page.objects.len(), page.cursor), (11, None));
         for (prefix, expected) in [("ship 299".into(), 11), (long + "a", 1), (String::new(), 3002)] {
             let (mut listed, mut cursor) = (0, Some(0));
             while let Some(from) = cursor {

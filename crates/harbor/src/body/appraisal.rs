@@ -13,6 +13,7 @@ use harbor_core::{ObjectId, Value};
 /// For a cluster that can hold no bad objects.
 pub const APPRAISER: Appraiser = Appraiser {
     appraise,
+    are_alike,
     sift: |_, _, _| None,
     id_keys: IdKeys::NONE,
     date: unix_millis,
@@ -47,7 +48,11 @@ fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {
     (!hasher.is_sound(object, bucket)).then(|| hasher.mended(object, bucket))
 }
 
-/// A home and its standby each call this twice for every write.
+/// A home and its standby each call this for most overwrites.
+fn are_alike(old: &[u8], new: &[u8]) -> bool {
+    keys::lone_plain_key(old).is_some_and(|key| keys::lone_plain_key(new) == Some(key))
+}
+
 fn appraise(bucket: &[u8]) -> Appraisal {
     if let Some(key) = keys::lone_plain_key(bucket) {
         return Appraisal { count: key.is_in(Database::SHARED).into(), ..Appraisal::default() };

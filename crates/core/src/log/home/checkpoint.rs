@@ -12,10 +12,10 @@ use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::log::block::weight;
 use crate::log::fanout::Fanout;
-use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
 use crate::log::space::Needs;
 use crate::log::store::FragmentStore;
+use crate::table::PREFETCH_GROUP;
 use crate::types::Rare;
 use crate::types::disk::ALIGN;
 use crate::types::messages::{CheckpointEntry, Shortage};
@@ -48,7 +48,8 @@ type Measured = (Epoch, u64);
 
 struct Checkpoint {
     target: Epoch,
-    next_part: usize,
+    /// Where the part begins that it walks next, if there is one.
+    next_part: Option<ObjectId>,
     /// What is left of the part before that.
     due: Vec<ObjectId>,
     /// Bytes that it may still log. One large object can overdraw it.
@@ -141,7 +142,7 @@ impl Checkpointer {
 
 impl Checkpoint {
     fn to(target: Epoch) -> Checkpoint {
-        Checkpoint { target, next_part: 0, due: Vec::new(), credit: 0 }
+        Checkpoint { target, next_part: Some(ObjectId(0)), due: Vec::new(), credit: 0 }
     }
 
     /// Returns whether the checkpoint is over.
@@ -150,24 +151,29 @@ impl Checkpoint {
         let mut skipped = 0;
         loop {
             let Some(&object) = self.due.last() else {
-                if self.next_part == PARTS || skipped > SKIPS_PER_EPOCH {
-                    return self.next_part == PARTS;
+                let Some(from) = self.next_part.filter(|_| skipped <= SKIPS_PER_EPOCH) else {
+                    return self.next_part.is_none();
+                };
+                let (part, next_part) = replica.objects.part_from(from);
+                for (object, stored) in part {
+                    match stored.logged() < self.target {
+                        true => self.due.push(object),
+                        false => skipped += 1,
+                    }
                 }
-                let part = replica.objects.part(self.next_part);
-                self.due
-                    .extend(part.iter().filter(|(_, entry)| entry.logged < self.target).map(|(id, _)| id));
-                skipped += part.len() - self.due.len();
-                self.next_part += 1;
+                self.next_part = next_part;
                 continue;
             };
             if self.credit <= 0 {
                 return false;
             }
+            if self.due.len().is_multiple_of(PREFETCH_GROUP) {
+                replica.objects.prefetch(self.due.iter().rev().copied());
+            }
             self.due.pop();
-            replica.objects.prefetch_ahead(|steps| self.due.iter().nth_back(steps).copied());
-            if let Some(stored) = replica.objects.get(object).filter(|stored| stored.logged < self.target) {
-                self.credit -= weight(&stored.value) as isize;
-                let (epoch, value) = (replica.through.next(), stored.value.clone());
+            if let Some(stored) = replica.objects.get(object).filter(|stored| stored.logged() < self.target) {
+                self.credit -= weight(stored.bytes()) as isize;
+                let (epoch, value) = (replica.through.next(), stored.to_value());
                 entries.push(CheckpointEntry { object, epoch, value });
             }
         }

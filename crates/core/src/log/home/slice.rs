@@ -1,7 +1,6 @@
 //! How much one checkpoint may log again, where the disks have no room for a whole copy of the data.
 
 use crate::log::block::weight;
-use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
 use crate::log::store::FragmentStore;
 use crate::types::Epoch;
@@ -37,8 +36,8 @@ impl Slice {
         if log_start > self.from {
             return Some(log_start);
         }
-        let objects = (0..PARTS).flat_map(|part| replica.objects.part(part).iter()).take(SAMPLE);
-        let mut sample = Vec::from_iter(objects.map(|(_, entry)| (entry.logged, weight(&entry.value))));
+        let objects = replica.objects.iter().take(SAMPLE);
+        let mut sample = Vec::from_iter(objects.map(|(_, stored)| (stored.logged(), weight(stored.bytes()))));
         sample.sort_unstable();
         let mut left = self.fraction * sample.iter().map(|&(_, bytes)| bytes as f64).sum::<f64>();
         let last = sample.into_iter().find(|&(_, bytes)| {

@@ -6,12 +6,11 @@
 mod old_values;
 
 use super::batch_bytes;
-use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
+use super::objects::{ShardObjects, range_of};
 use crate::context::Context;
-use crate::table::Set;
+use crate::table::{PREFETCH_GROUP, PackedTable, PageSize, Stored, Table};
 use crate::types::client::Objects;
-use crate::types::memory::{Appraisal, Appraiser};
-use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write, WriteRef};
+use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, ValueRef, Write, WriteRef};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::scan::Summary;
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
@@ -51,7 +50,7 @@ pub(super) struct Rebuild {
     pub first: Epoch,
     /// Once this one has been replayed, the table is complete.
     pub last: Epoch,
-    pub deleted: Set<ObjectId>,
+    pub deleted: Table<()>,
 }
 
 /// A copy of a complete table, to be kept in a file.
@@ -59,7 +58,7 @@ pub(super) struct Rebuild {
 pub(super) struct SavedTable {
     pub shard: usize,
     pub through: Epoch,
-    pub objects: Vec<(ObjectId, Value)>,
+    pub objects: PackedTable,
     /// The writes of each epoch that follows `through`. They may have been acknowledged.
     pub later: Vec<Vec<Write>>,
 }
@@ -70,7 +69,7 @@ pub(super) type SnapshotId = (NodeId, u32);
 struct Snapshot {
     epoch: Epoch,
     /// The values as of `epoch`, of objects that have been written since.
-    before: ShardObjects,
+    before: PackedTable,
     /// As of `epoch`, once the table is past that.
     summary: Option<Summary>,
 }
@@ -92,7 +91,7 @@ impl Replicas {
     /// Replaces the table with an empty, incomplete one.
     pub fn reset(&mut self, cx: &mut Context, shard: usize, shards: usize, log_id: ViewTag, through: Epoch) {
         let replica = Replica {
-            objects: ShardObjects::new(shards, cx.settings.appraiser),
+            objects: ShardObjects::new(cx.settings.limits.part_bytes(), cx.settings.appraiser),
             log_id,
             through,
             state: ReplicaState::Copying,
@@ -147,7 +146,7 @@ impl Replicas {
         usable.map(|(&(shard, _), replica)| (shard, replica.through)).collect()
     }
 
-    /// The tables that belong to `history`. They share their values with the originals.
+    /// The tables that belong to `history`. They share their memory with the originals.
     pub fn save(&self, history: &History) -> Vec<SavedTable> {
         let saved = self.0.iter().filter_map(|(&(shard, shards), replica)| {
             let counts = |epoch| history.view_span_of(epoch).is_some_and(|span| span.tag == replica.source.0);
@@ -157,11 +156,7 @@ impl Replicas {
             (shards == history.shards && replica.is_complete() && is_ours).then(|| SavedTable {
                 shard,
                 through: replica.through,
-                objects: replica
-                    .objects
-                    .iter()
-                    .map(|(object, entry)| (object, entry.value.clone()))
-                    .collect(),
+                objects: PackedTable::clone(&replica.objects),
                 later: later.map(|(_, update)| update.writes.to_vec()).collect(),
             })
         });
@@ -187,9 +182,8 @@ impl Replicas {
         let range = request.from.max(*have.start()).max(*want.start())..=*have.end().min(want.end());
         let size =
             PageSize { objects: 4096, bytes: (2 * batch_bytes(cx)).min(cx.settings.limits.window_bytes) };
-        let (page, next) = replica.objects.page(range, size);
-        copied.objects =
-            page.into_iter().map(|(id, entry)| (id, entry.logged, entry.value.clone())).collect();
+        let (page, next) = replica.objects.page(range, size, |_, _| true);
+        copied.objects = read_out(&page, |object, stored| (object, stored.logged(), stored.to_value()));
         (copied.through, copied.next) = (Some(replica.through), next);
         copied
     }
@@ -201,7 +195,7 @@ impl Replica {
     }
 
     pub fn read(&self, object: ObjectId) -> Value {
-        self.objects.get(object).map(|entry| entry.value.clone()).unwrap_or_default()
+        self.objects.get(object).map(Stored::to_value).unwrap_or_default()
     }
 
     /// Drops the waiting updates. Those to come are of view `tag`, in `log_id`.
@@ -222,7 +216,7 @@ impl Replica {
 
     /// What it will hold once its waiting updates are applied.
     pub fn contents(&self) -> BTreeMap<ObjectId, Value> {
-        let stored = self.objects.iter().map(|(object, entry)| (object, entry.value.clone()));
+        let stored = self.objects.iter().map(|(object, stored)| (object, stored.to_value()));
         let writes = self.pending.iter().flat_map(|update| update.writes.to_vec());
         let mut contents = BTreeMap::new();
         contents.extend(stored.chain(writes.map(|write| (write.object, write.value))));
@@ -266,47 +260,64 @@ impl Replica {
         for snapshot in self.snapshots.values_mut().filter(|snapshot| snapshot.epoch < epoch) {
             snapshot.summary.get_or_insert_with(|| self.objects.census.summary(snapshot.epoch));
         }
-        update.checkpoint.into_iter().for_each(|entry| self.replay_checkpoint(entry));
-        let mut writes = update.writes.take_last().into_iter();
-        while let Some(WriteRef { object, value, .. }) = writes.next() {
-            self.objects.prefetch_ahead(|steps| writes.as_slice().get(steps).map(|write| write.object));
-            if let ReplicaState::Rebuilding(rebuild) = &mut self.state {
-                rebuild.deleted.extend(value.is_empty().then_some(object));
-            }
-            for snapshot in self.snapshots.values_mut() {
-                if snapshot.epoch < epoch && snapshot.before.get(object).is_none() {
-                    let value = self.objects.get(object).map_or(Value::ABSENT, |old| old.value.clone());
-                    snapshot.before.insert(object, StoredObject { value, logged: snapshot.epoch });
-                }
-            }
-            if let Some(old_values) = &mut self.old_values {
-                old_values.add(
-                    object,
-                    epoch,
-                    self.objects.get(object).map_or(Value::ABSENT, |old| old.value.clone()),
-                );
-            }
-            self.objects.announce(object, value.bytes(), epoch);
-            self.objects.overwrite(object, value, epoch);
+        self.for_each(update.checkpoint, |entry| entry.object, Replica::replay_checkpoint);
+        let writes = update.writes.take_last();
+        if let ReplicaState::Rebuilding(rebuild) = &mut self.state {
+            let deletions = writes.iter().filter(|write| write.value.is_empty());
+            deletions.for_each(|write| _ = rebuild.deleted.insert(write.object, ()));
         }
+        let is_read_in_the_past = !self.snapshots.is_empty() || self.old_values.is_some();
+        let apply = |replica: &mut Replica, WriteRef { object, value, .. }| {
+            if is_read_in_the_past {
+                replica.keep_old_value(object, epoch);
+            }
+            replica.objects.apply(object, value, epoch);
+        };
+        self.for_each(writes, |write| write.object, apply);
+    }
+
+    /// It prefetches the items' objects.
+    #[inline]
+    fn for_each<T>(
+        &mut self,
+        items: Vec<T>,
+        object_of: impl Fn(&T) -> ObjectId,
+        action: impl Fn(&mut Replica, T),
+    ) {
+        let mut items = items.into_iter();
+        while items.len() > 0 {
+            self.objects.prefetch(items.as_slice().iter().map(&object_of));
+            items.by_ref().take(PREFETCH_GROUP).for_each(|item| action(self, item));
+        }
+    }
+
+    /// For snapshots and readers, before `epoch` overwrites it.
+    fn keep_old_value(&mut self, object: ObjectId, epoch: Epoch) {
+        let old = || self.objects.get(object).map_or(ValueRef::Packed(&[]), Stored::to_ref);
+        for snapshot in self.snapshots.values_mut() {
+            if snapshot.epoch < epoch && snapshot.before.get(object).is_none() {
+                snapshot.before.insert(object, old());
+            }
+        }
+        self.old_values.iter_mut().for_each(|old_values| old_values.add(object, epoch, old().into_value()));
     }
 
     /// An entry never changes a value: the table may have seen later writes than the checkpoint had.
     fn replay_checkpoint(&mut self, CheckpointEntry { object, epoch, value }: CheckpointEntry) {
-        if let Some(logged) = self.objects.logged_mut(object) {
-            *logged = epoch.max(*logged);
-        } else if let ReplicaState::Rebuilding(rebuild) = &self.state
+        if !self.objects.raise_logged(object, epoch)
+            && let ReplicaState::Rebuilding(rebuild) = &self.state
             && epoch >= rebuild.first
-            && !rebuild.deleted.contains(&object)
+            && rebuild.deleted.get(object).is_none()
         {
-            self.objects.write(object, StoredObject { value, logged: epoch });
+            self.objects.write(object, ValueRef::Shared(value), epoch);
         }
     }
 
     pub fn fill(&mut self, copied: Vec<(ObjectId, Epoch, Value)>) {
-        for (object, logged, value) in copied {
-            self.objects.write(object, StoredObject { value, logged });
-        }
+        let write = |replica: &mut Replica, (object, logged, value)| {
+            replica.objects.write(object, ValueRef::Shared(value), logged);
+        };
+        self.for_each(copied, |&(object, ..)| object, write);
     }
 
     /// From now on it keeps its states from that epoch on, as far as it has them and has room.
@@ -326,12 +337,9 @@ impl Replica {
     }
 
     /// Keeps the state as of `epoch`, unless the table is past it.
-    pub fn begin_snapshot(&mut self, id: SnapshotId, epoch: Epoch, shards: usize) {
+    pub fn begin_snapshot(&mut self, cx: &Context, id: SnapshotId, epoch: Epoch) {
         if self.through <= epoch {
-            let before = ShardObjects::new(
-                shards,
-                Appraiser { appraise: |_| Appraisal::default(), ..Appraiser::default() },
-            );
+            let before = PackedTable::new(cx.settings.limits.part_bytes());
             self.snapshots.insert(id, Snapshot { epoch, before, summary: None });
         }
     }
@@ -360,28 +368,39 @@ impl Replica {
         page
     }
 
-    /// A page of the table or of a snapshot, and where the next begins. `None` if there is no such snapshot.
+    /// A page of the wanted objects of the table or of a snapshot, and where the next begins. `None` if there is no such snapshot.
     pub fn page(
         &self,
         range: std::ops::RangeInclusive<ObjectId>,
         size: PageSize,
         snapshot: Option<SnapshotId>,
+        is_wanted: impl Fn(ObjectId, &[u8]) -> bool,
     ) -> Option<(Objects, Option<ObjectId>)> {
-        let (mut page, mut next) = self.objects.page(range.clone(), size);
-        if let Some(id) = snapshot {
-            let (mut older, next_older) = self.snapshots.get(&id)?.before.page(range, size);
+        let before = match snapshot {
+            Some(id) => Some(&self.snapshots.get(&id)?.before),
+            None => None,
+        };
+        let (mut page, mut next) = self.objects.page(range.clone(), size, |object, value| {
+            is_wanted(object, value) && before.is_none_or(|before| before.get(object).is_none())
+        });
+        if let Some(before) = before {
+            let (older, next_older) =
+                before.page(range, size, |object, value| !value.is_empty() && is_wanted(object, value));
             next = next.into_iter().chain(next_older).min();
-            // The sort is stable, so of two values for one object the older comes first, and stays.
-            older.append(&mut page);
-            older.sort_by_key(|&(object, _)| object);
-            older.dedup_by_key(|&mut (object, _)| object);
-            older.retain(|&(object, entry)| !entry.value.is_empty() && next.is_none_or(|next| object < next));
-            next = older.get(size.objects.max(1)).map(|&(object, _)| object).or(next);
-            older.truncate(size.objects.max(1));
-            page = older;
+            page.extend(older);
+            page.retain(|&(object, _)| next.is_none_or(|next| object < next));
+            page.sort_by_key(|&(object, _)| object);
+            next = page.get(size.objects.max(1)).map(|&(object, _)| object).or(next);
+            page.truncate(size.objects.max(1));
         }
-        Some((page.into_iter().map(|(object, entry)| (object, entry.value.clone())).collect(), next))
+        Some((read_out(&page, |object, stored| (object, stored.to_value())), next))
     }
+}
+
+fn read_out<T>(page: &[(ObjectId, Stored)], read: impl Fn(ObjectId, Stored) -> T) -> Vec<T> {
+    let mut ahead = page.iter().skip(8);
+    let page = page.iter().inspect(|_| _ = ahead.next().inspect(|(_, upcoming)| upcoming.prefetch()));
+    page.map(|&(object, stored)| read(object, stored)).collect()
 }
 
 fn discard<T: Send + 'static>(cx: &mut Context, garbage: Option<T>) {

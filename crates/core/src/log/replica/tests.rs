@@ -15,7 +15,7 @@ fn table(first: u64, state: ReplicaState) -> (Context, Replicas) {
 }
 
 fn rebuilding_from(first: u64) -> (Context, Replicas) {
-    let rebuild = Rebuild { first: Epoch(first), last: Epoch(100), deleted: Set::default() };
+    let rebuild = Rebuild { first: Epoch(first), last: Epoch(100), deleted: Table::default() };
     table(first, ReplicaState::Rebuilding(rebuild))
 }
 
@@ -54,7 +54,7 @@ fn trap_23_a_warm_table_takes_no_value_from_a_checkpoint() {
 fn trap_24_a_checkpoint_in_a_discarded_epoch_moves_no_log_start() {
     let (_, mut replicas) = table(1, ReplicaState::Complete);
     let replica = replicas.own(0, 1);
-    let logged = |replica: &Replica| replica.objects.get(BERTH).unwrap().logged;
+    let logged = |replica: &Replica| replica.objects.get(BERTH).unwrap().logged();
     for update in [write(BERTH, b"old"), ShardUpdate::default(), entry(BERTH, 2, b"")] {
         replica.push(update);
     }

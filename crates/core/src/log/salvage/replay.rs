@@ -12,7 +12,7 @@ use super::lineage::Chosen;
 use crate::log::block;
 use crate::log::fragments::Blocks;
 use crate::log::replica::SavedTable;
-use crate::table::Map;
+use crate::table::{Map, PackedTable};
 use crate::types::messages::{ShardUpdate, Write};
 use crate::types::recovery_point::{Progress, before};
 use crate::types::{Epoch, Format, ObjectId, Value};
@@ -28,7 +28,7 @@ pub(super) struct Merger<'a> {
 #[derive(Default)]
 struct ShardSources<'a> {
     /// The newest, and the last epoch in it.
-    table: Option<(Epoch, &'a [(ObjectId, Value)])>,
+    table: Option<(Epoch, &'a PackedTable)>,
     writes: BTreeMap<Epoch, Vec<Write>>,
 }
 
@@ -154,11 +154,12 @@ impl<'a> Merger<'a> {
         for sources in &mut self.shards {
             let table = sources.table.take().filter(|_| !log_is_whole);
             after_tables.push(table.map(|(through, _)| through.next()));
-            let (through, objects) = table.unwrap_or((before(log_start), &[]));
+            let through = table.map_or(before(log_start), |(through, _)| through);
             let moment = latest.start_of(through.next());
-            for (object, value) in objects {
-                latest.show(*object, through.next(), value, watch);
-                latest.note(*object, moment, value.clone());
+            for (object, stored) in table.iter().flat_map(|(_, objects)| objects.iter()) {
+                let value = stored.to_value();
+                latest.show(object, through.next(), &value, watch);
+                latest.note(object, moment, value);
             }
             for (epoch, writes) in sources.writes.range(..=last) {
                 writes.iter().for_each(|it| latest.show(it.object, epoch.next(), &it.value, watch));

@@ -1,8 +1,9 @@
 //! A home's part: it fills a page from its table, once the page's epoch is durable.
 
 use crate::context::Context;
-use crate::log::objects::{PageSize, range_of};
+use crate::log::objects::range_of;
 use crate::log::replica::{Replica, Replicas};
+use crate::table::PageSize;
 use crate::types::ObjectId;
 use crate::types::messages::{Read, Scanning, Sought};
 use crate::types::scan::{Page, Summary};
@@ -34,8 +35,11 @@ impl PageReads {
 fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     let end = *range_of(view.shard_of(read.from), view.shards.len()).end();
     let snapshot = read.snapshot_id.map(|snapshot_id| (read.hub, snapshot_id));
+    let is_named = cx.settings.appraiser.is_named;
     let found = match read.sought {
-        Sought::All => replica.page(read.from..=end, room(&read), snapshot),
+        Sought::All => replica.page(read.from..=end, room(&read), snapshot, |object, value| {
+            !object.is_internal() && (read.prefix.is_empty() || is_named(object, value, &read.prefix))
+        }),
         Sought::Ended { from, before } => Some((replica.ended(from..before, room(&read)), None)),
         Sought::Summary { earlier, keeps_snapshot } => {
             snapshot.and_then(|id| replica.summary(id)).map(|own| {
@@ -47,10 +51,7 @@ fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     let Some((objects, next)) = found else {
         return cx.send_now(read.hub, Scanning::Found(Box::new(read), None));
     };
-    let is_named = cx.settings.appraiser.is_named;
-    read.found.extend(objects.into_iter().filter(|(object, value)| {
-        !object.is_internal() && (read.prefix.is_empty() || is_named(*object, value, &read.prefix))
-    }));
+    read.found.extend(objects);
     let (next_shard, room) = (end.0.checked_add(1).map(ObjectId), room(&read));
     if let (None, Some(from), 1.., 1..) = (next, next_shard, room.objects, room.bytes) {
         return cx.send_now(view.home_of(from), Scanning::Read(Box::new(Read { from, ..read })));

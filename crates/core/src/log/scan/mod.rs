@@ -84,7 +84,7 @@ impl Scans {
                 let replica = replicas.get_mut(shard, shards);
                 replica
                     .into_iter()
-                    .for_each(|replica| replica.begin_snapshot((from, snapshot_id), epoch, shards));
+                    .for_each(|replica| replica.begin_snapshot(cx, (from, snapshot_id), epoch));
             }),
             (Scanning::EndSnapshot(snapshot_id), _) => own_shards.for_each(|shard| {
                 let replica = replicas.get_mut(shard, shards);

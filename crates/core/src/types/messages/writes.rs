@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// A longer value is cheaper to share than to copy.
-const LONGEST_PACKED: usize = 1024;
+pub(crate) const LONGEST_PACKED: usize = 1024;
 /// How far the reading of a pack looks ahead, in bytes. Each write says where the next begins.
 const AHEAD: usize = 1024;
 
@@ -75,7 +75,7 @@ impl Writes {
     }
 
     /// About how many bytes they take, given that of a write that is not packed.
-    pub fn bytes(&self, weight: impl Fn(&Value) -> usize) -> usize {
+    pub fn bytes(&self, weight: impl Fn(&[u8]) -> usize) -> usize {
         let shared = self.shared.iter().map(|write| weight(&write.value));
         self.packs.iter().map(|pack| pack.len()).chain(shared).sum()
     }
@@ -109,6 +109,12 @@ impl Writes {
         let owned =
             |WriteRef { object, version, value }| Write { object, version, value: value.into_value() };
         self.clone().take_last().into_iter().map(owned).collect()
+    }
+}
+
+impl<'a> From<&'a [u8]> for ValueRef<'a> {
+    fn from(bytes: &'a [u8]) -> ValueRef<'a> {
+        ValueRef::Packed(bytes)
     }
 }
 
