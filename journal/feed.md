@@ -30,7 +30,7 @@ In a trial of the design the order was serial in 700 seeds, and with departures 
 
 **Readers are served by their hubs,** which fetch each stretch once, unfiltered, and filter it for each. A refusal, and the present position, wait for a fresh epoch, since a hub that is cut off could give a stale one.
 
-A note has a subject, which is a name, everything or unknown. Messages that a transaction publishes would be a fourth.
+A note has a subject, which is a name, everything or unknown; or [a channel](messages.md), or [the patches](restoring-to-a-moment.md) for a backup.
 
 ## What it costs
 While nothing is watched, a record costs one test of an empty list. Stamps travel in a field that objects had already.

@@ -164,6 +164,23 @@ def waiting(node: Harbor, n: int) -> None:
 
     loop.run_until_complete(all_see())
     time("Show a change to n/100 followers", change, lambda round: [round] * waiters)
+    followers.clear()
+    subscribers = [node.subscribe("news", type=int) for _ in range(waiters)]
+
+    async def all_hear() -> list[int]:
+        return [message.value for message in await asyncio.gather(*map(anext, subscribers))]
+
+    def tell(round: int) -> list[int]:
+        node.atomically(lambda tx: tx.publish("news", round))
+        return loop.run_until_complete(all_hear())
+
+    def flood(_: int) -> list[int]:
+        load(node, [*range(n)], lambda tx, batch: [*map(partial(tx.publish, "news"), batch)])
+        return [next(subscribers[0]).value for _ in range(n)]
+
+    time("Send a message to n/100 subscribers", tell, lambda round: [round] * waiters)
+    del subscribers[1:]
+    time("Send n messages to one subscriber", flood, lambda _: [*range(n)])
 
 
 def load(node: Harbor, items: list[int], put: Callable[[Tx, list[int]], object]) -> None:

@@ -19,6 +19,7 @@ from ._errors import (
     EncodingError,
     Error,
     FeedGap,
+    MissedMessages,
     NotWatched,
     OutOfMemory,
     ReadOnly,
@@ -33,6 +34,7 @@ from ._errors import (
     UsageError,
 )
 from ._feed import Change, Commit, Commits, Edit, PrefixSnapshot
+from ._messages import Message, Subscriber
 from ._native import log_to_stderr
 from ._node import Harbor
 from ._results import Follow, Pending
@@ -59,6 +61,8 @@ __all__ = [
     "Harbor",
     "Index",
     "Map",
+    "Message",
+    "MissedMessages",
     "NotWatched",
     "Object",
     "OutOfMemory",
@@ -69,6 +73,7 @@ __all__ = [
     "Retry",
     "Scan",
     "Select",
+    "Subscriber",
     "Table",
     "TableError",
     "TimeLimit",

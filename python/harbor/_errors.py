@@ -68,6 +68,10 @@ class NotWatched(Error):
     """The feed has no changes under this prefix. An operator can watch it, or `Harbor.watch`."""
 
 
+class MissedMessages(Error):
+    """A subscriber has fallen so far behind that messages were dropped. It goes on from the present."""
+
+
 class FeedGap(Error):
     """The feed cannot give all changes after this position. Begin again with `Harbor.snapshot_of`."""
 

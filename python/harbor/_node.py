@@ -12,6 +12,7 @@ from . import _native, _process
 from ._codec import Codec, Upgrades
 from ._errors import Unavailable
 from ._feed import Commits, PrefixSnapshot
+from ._messages import Subscriber
 from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending, wait, wait_async
 from ._scan import Scan
 from ._table import Table
@@ -320,6 +321,34 @@ class Harbor:
     async def feed_position_async(self) -> str:
         """`feed_position` for asyncio."""
         return str(await wait_async(self._node.feed_position()))
+
+    @overload
+    def subscribe(
+        self, *channels: str | bytes, prefix: str | bytes | None = ..., type: type[T]
+    ) -> Subscriber[T]: ...
+    @overload
+    def subscribe(
+        self, *channels: str | bytes, prefix: str | bytes | None = ..., type: object = ...
+    ) -> Subscriber[Any]: ...
+    def subscribe(
+        self, *channels: str | bytes, prefix: str | bytes | None = None, type: object = Any
+    ) -> Subscriber[Any]:
+        """The messages to these channels, or to all with `prefix`, of every transaction that is submitted after this call.
+
+        Values have `type`, as for an `Object`.
+        """
+        return Subscriber(wait(self._subscribe(channels, prefix)), type)
+
+    async def subscribe_async(
+        self, *channels: str | bytes, prefix: str | bytes | None = None, type: object = Any
+    ) -> Subscriber[Any]:
+        """`subscribe` for asyncio."""
+        return Subscriber(await wait_async(self._subscribe(channels, prefix)), type)
+
+    def _subscribe(self, channels: tuple[str | bytes, ...], prefix: str | bytes | None) -> _native.Answers:
+        if bool(channels) == (prefix is not None):
+            raise TypeError("`subscribe` takes channels or a prefix, and not both")
+        return self._node.subscribe([key_bytes(channel) for channel in channels], key_bytes(prefix or b""))
 
     def watch(self, prefix: str | bytes) -> None:
         """Has the feed keep the changes to keys with `prefix`, until `unwatch`. A guest cannot: use `harbor feed`."""

@@ -59,6 +59,7 @@ fn class_of(error: &Error) -> &'static str {
         Error::Table { .. } => "TableError",
         Error::Duplicate { .. } => "Duplicate",
         Error::FeedGap(_) => "FeedGap",
+        Error::MissedMessages => "MissedMessages",
         Error::NotWatched(_) => "NotWatched",
         Error::ReadOnly => "ReadOnly",
         Error::TimedOut => "TimedOut",

@@ -8,10 +8,11 @@ use ciborium::Value;
 use futures_channel::oneshot;
 use harbor::collections::{AnyKey, Item};
 use harbor::feed::{Change, Commit, Edit, End, Position};
-use harbor::{Failure, Harbor, Result};
+use harbor::{Failure, Harbor, Message, Result, Subscriber};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
+use std::task::{Poll, ready};
 
 /// A value, still as it is stored. So one that Python cannot read fails only whoever looks at it.
 #[pyclass(frozen, module = "harbor._native")]
@@ -44,6 +45,41 @@ pub fn present_position(harbor: Harbor) -> Answers {
         let position = harbor.feed_position_async().await?.to_string();
         Ok(made(move |py| Ok((&position).into_pyobject(py)?.into_any())))
     })
+}
+
+/// The other end is `harbor/_messages.py`.
+#[pyclass(frozen, module = "harbor._native")]
+pub struct Inbox(ParentOnly<Arc<Mutex<Subscriber>>>);
+
+/// Gives an [`Inbox`] of those channels, or with none of all that have the prefix.
+pub fn subscribe(harbor: Harbor, channels: Vec<Vec<u8>>, prefix: Vec<u8>) -> Answers {
+    answer(async move {
+        let subscriber = match channels.is_empty() {
+            true => harbor.subscribe_by_prefix_async(prefix).await?,
+            false => harbor.subscribe_async(channels).await?,
+        };
+        let subscriber = Arc::new(Mutex::new(subscriber));
+        Ok(made(move |py| Ok(Bound::new(py, Inbox(ParentOnly::new(subscriber.clone())))?.into_any())))
+    })
+}
+
+#[pymethods]
+impl Inbox {
+    /// Gives `(channel, value)` for one message or more.
+    fn next_messages(&self) -> PyResult<Answers> {
+        let subscriber = self.0.get()?.clone();
+        Ok(answer(std::future::poll_fn(move |context| {
+            let mut subscriber = subscriber.lock().expect("no subscriber panics");
+            let first = ready!(std::pin::pin!(subscriber.next_async()).poll(context))
+                .ok_or(Failure::Unavailable)??;
+            let messages =
+                Vec::from_iter([first].into_iter().chain(std::iter::from_fn(|| subscriber.next_at_hand())));
+            Poll::Ready(Ok(made(move |py| {
+                let pair = |it: &Message| (it.channel.clone(), Unread(it.value.clone()));
+                Vec::from_iter(messages.iter().map(pair)).into_pyobject(py)
+            })))
+        })))
+    }
 }
 
 /// A snapshot of a prefix. The library blocks for each page, so it has a thread, which ends once this is dropped.

@@ -28,7 +28,7 @@ mod native {
     #[pymodule_export]
     use crate::collections::{MapHandle, QueueHandle};
     #[pymodule_export]
-    use crate::feed::{State, Unread};
+    use crate::feed::{Inbox, State, Unread};
     #[pymodule_export]
     use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]

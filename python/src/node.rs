@@ -135,6 +135,10 @@ impl Node {
         blocking(py, || if is_wanted { admin.watch(prefix) } else { admin.unwatch(prefix) })
     }
 
+    fn subscribe(&self, channels: Vec<Vec<u8>>, prefix: Vec<u8>) -> PyResult<Answers> {
+        Ok(feed::subscribe(self.0.get()?.clone(), channels, prefix))
+    }
+
     fn feed_position(&self) -> PyResult<Answers> {
         Ok(feed::present_position(self.0.get()?.clone()))
     }

@@ -79,6 +79,11 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
         "ttl" => with(object()?, |tx, object| {
             Ok(tx.time_to_live(&object)?.map_or(Value::Null, |left| left.as_secs_f64().into()))
         }),
+        "publish" => {
+            with((word(1)?.extract::<Vec<u8>>()?, from_python(&word(2)?)?), |tx, (channel, value)| {
+                tx.publish(channel, &value).map(none)
+            })
+        }
         "delete" => with(object()?, |tx, object| tx.delete(&object).map(Value::Bool)),
         "prefetch" => {
             with((word(1)?.extract()?, word(2)?.extract()?), |tx, (reads, writes): (Keys, Keys)| {

@@ -82,6 +82,9 @@ pub enum Error {
     /// The [feed](crate::feed) cannot give all changes after the reader's position, for this reason.
     #[error("the changes after this position cannot be had ({0}); begin again with a snapshot")]
     FeedGap(&'static str),
+    /// A [subscriber](crate::Subscriber) has fallen so far behind that messages were dropped. It goes on from the present.
+    #[error("this subscriber has fallen behind, and may have missed messages; it goes on from the present")]
+    MissedMessages,
     /// A backup file is damaged, or does not fit the cluster into which it was to be restored.
     #[error("{0}")]
     Backup(String),

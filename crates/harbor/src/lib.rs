@@ -59,7 +59,7 @@
 //   guest_port         the port for guests
 //   http               the port for metrics, the web page and the `harbor` command
 //   admin, internal    the handles for operators, and for Harbor's other crates
-//   backup, feed       saving, salvaging and restoring; reading the feed of changes
+//   backup, feed       saving, salvaging and restoring; reading the feed of changes, and messages
 //   api                `Harbor`, and submitting transactions
 //   runtime            the event loop and the worker threads, which drive the protocol
 //   collections        typed tables, queues and maps
@@ -111,6 +111,7 @@ pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};
 pub use encoding::typed::{OtherFields, Storable, Upgraded};
 pub use error::{Error, Result};
+pub use feed::messages::{Message, Subscriber};
 pub use harbor_core::client::{
     FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_PARTS,
     MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,

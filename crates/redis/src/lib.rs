@@ -17,6 +17,7 @@
 //! | `resp` | Bytes to requests, replies to bytes |
 //! | `session` | One connection's state: login, `MULTI`, `WATCH` and its turns, blocked pops. Turns requests into transactions |
 //! | `commands` | What each command does, Lua scripts included |
+//! | `channels`, `census` | Who listens to which channels on this node, and relaying the messages to them; counting those of all nodes |
 //! | `keyspace` | Expiry, write marks and collections, on top of the library's envelopes and trees |
 //!
 //! Invariant: a reply that depends on any key is sent only once what it reveals is durable. That holds for
@@ -24,6 +25,8 @@
 
 mod allowance;
 mod budget;
+mod census;
+mod channels;
 mod commands;
 mod error;
 mod keyspace;

@@ -53,6 +53,12 @@ pub const HALF_RUN_PATIENCE: Patience =
     Patience { pause: Duration::from_secs(1), in_all: Duration::from_secs(10) };
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
+/// What one connection's subscriptions may take.
+pub const SUBSCRIPTION_BYTES: usize = 32 * MIB;
+/// A subscriber is closed once so many bytes of messages wait behind its unsent replies.
+pub const INBOX_BYTES: usize = 32 * MIB;
+/// While so many wait for all subscribers together, each may have only [`OWN_BUFFER_BYTES`].
+pub const SHARED_INBOX_BYTES: usize = 256 * MIB;
 
 /// Pipelined commands share a transaction until they are this many, or have this many keys...
 pub const BATCH_SIZE: usize = 512;

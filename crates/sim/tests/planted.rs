@@ -60,7 +60,7 @@ macro_rules! caught {
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
             | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
-            | Bug::KeepNoPatchOfDeletion
+            | Bug::KeepNoPatchOfDeletion | Bug::PublishOnSnapshot
             | Bug::SkipStripe | Bug::LeaveOldIndexEntry
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };
@@ -118,10 +118,15 @@ fn keeping_no_patch_of_a_deletion() {
 }
 
 #[test]
+fn publishing_with_no_record() {
+    is_caught(Bug::PublishOnSnapshot, Skew::Feed, &["a subscriber is wrong"]);
+}
+
+#[test]
 fn feeding_a_mirror_wrongly() {
     use Bug::{DropChangesWithoutFloor, KeepNotesOfVoidRecord, LeaveUnstamped, YieldBeforeEveryHome};
     for bug in [YieldBeforeEveryHome, KeepNotesOfVoidRecord, DropChangesWithoutFloor, LeaveUnstamped] {
-        is_caught(bug, Skew::Feed, &["a mirror is wrong"]);
+        is_caught(bug, Skew::Feed, &["a mirror is wrong", "a subscriber is wrong"]);
     }
 }
 

@@ -3,6 +3,7 @@
 mod collections;
 mod effects;
 mod feed;
+mod messages;
 mod order;
 mod service;
 #[cfg(test)]
@@ -53,6 +54,8 @@ pub enum Promise {
     OnlyKeysAreListed,
     /// Once and whole, in an order that explains what they read; or else it says that there is a gap, after a restore.
     FeedHasEveryCommit,
+    /// A subscriber hears each commit's messages once and in order, and no others, until its connection is closed.
+    MessagesAreOfCommits,
     /// The audit's own: without a last read of everything, a loss could go unseen.
     CensusIsComplete,
 }
@@ -69,6 +72,7 @@ pub fn check(history: &History, answer_within: Duration) -> Vec<Violation> {
     let effects = check_lists(history, &mut found);
     effects.check_census(history, &mut found);
     feed::check(history, &effects, &mut found);
+    messages::check(history, &effects, &mut found);
     service::check(history, answer_within, &mut found);
     waiting::check(history, answer_within, &mut found);
     collections::check(history, &mut found);

@@ -24,6 +24,26 @@ pub struct History {
     pub listings: Vec<Listing>,
     /// What each reader of the feed got. A gap begins its next stretch.
     pub mirrors: Vec<Vec<FedStretch>>,
+    pub hearings: Vec<Hearing>,
+}
+
+/// What one subscriber's connection was sent.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Hearing {
+    /// When its subscription was confirmed.
+    pub since: Duration,
+    pub ids: Vec<TxnId>,
+    /// Whether it has heard a message that was published after the last transaction.
+    pub reached_end: bool,
+}
+
+impl Txn {
+    /// Whether it publishes its id, in a run that has subscribers.
+    pub fn publishes(&self) -> bool {
+        use Way::{Chasing, Discovering, Failing, Multi, Script, Slow, Watch};
+        !self.appends.is_empty()
+            && matches!(self.way, Multi | Watch | Script | Discovering | Chasing | Slow | Failing)
+    }
 }
 
 pub type FedStretch = Vec<FedCommit>;

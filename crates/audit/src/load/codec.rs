@@ -1,6 +1,7 @@
 //! Transactions as Redis commands, and replies as answers.
 
 use std::iter::once;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde_json::json;
 
@@ -21,6 +22,8 @@ const WIDE_PADDING: usize = 1000;
 /// Encodes the transactions of one run, whose keys and tokens all begin with `prefix`.
 pub struct Codec {
     pub prefix: String,
+    /// Whether those [that may](Txn::publishes) publish their ids.
+    pub publishes: AtomicBool,
 }
 
 impl Codec {
@@ -92,6 +95,7 @@ impl Codec {
             let keys = (0..LARGE_KEYS).map(|n| format!("{}:large:{}:{n}", self.prefix, txn.id % 4));
             block.extend(keys.map(|key| command("SETRANGE", [key, "1000000".into(), element(txn)])));
         }
+        block.extend(self.channel_for(txn).map(|channel| command("PUBLISH", [channel, txn.id.to_string()])));
         block.push(command("EXEC", []));
         block
     }
@@ -105,6 +109,7 @@ impl Codec {
             "element": element(txn), "fail": txn.way == Way::Failing, "slow": txn.way == Way::Slow,
             "chase": txn.way == Way::Chasing, "hops": HOPS,
             "dawdle_ms": txn.dawdle_ms, "wide": wide, "padding": padding,
+            "channel": self.channel_for(txn).unwrap_or_default(),
         });
         let mut declared = Vec::new();
         if !matches!(txn.way, Way::Discovering | Way::Chasing) {
@@ -129,6 +134,14 @@ impl Codec {
 
     fn list(&self, key: Key) -> String {
         format!("{}:list:{key}", self.prefix)
+    }
+
+    pub fn channel(&self) -> String {
+        format!("{}:done", self.prefix)
+    }
+
+    fn channel_for(&self, txn: &Txn) -> Option<String> {
+        (self.publishes.load(Relaxed) && txn.publishes()).then(|| self.channel())
     }
 
     fn lock(&self) -> String {

@@ -1,6 +1,7 @@
 //! Readers of the feed. Each goes on from its position on any node, and records what every commit says of the lists.
 
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ struct Mirror<'a> {
 }
 
 impl Load {
-    /// Has so many follow the feed while `work` goes on, and then read to its end. The prefix `audit:` must be watched.
+    /// Has so many follow the feed, and so many subscribe, while `work` goes on, and then read to its end. The prefix `audit:` must be watched.
     pub fn with_mirrors<T>(&self, count: usize, work: impl FnOnce() -> Result<T>) -> Result<T> {
         if count == 0 {
             return work();
@@ -46,7 +47,10 @@ impl Load {
         let (start, end) = (self.present_position()?, OnceLock::new());
         thread::scope(|scope| {
             let follow = || Mirror::new(self, &start).follow(&end);
-            let mirrors = Vec::from_iter((0..count).map(|_| scope.spawn(follow)));
+            self.codec.publishes.store(true, Relaxed);
+            let mirrors = Vec::from_iter(
+                (0..count).flat_map(|_| [scope.spawn(follow), scope.spawn(|| self.listen(&end))]),
+            );
             let worked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
             let position = self.present_position();
             end.get_or_init(|| position.as_ref().cloned().unwrap_or_default());

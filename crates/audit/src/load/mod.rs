@@ -4,6 +4,7 @@ mod backups;
 mod client;
 mod codec;
 mod collector;
+mod listeners;
 mod mirrors;
 mod mix;
 mod queues;
@@ -89,7 +90,7 @@ pub struct Clients {
     /// Further clients, which send each token to two nodes at once, and to others for minutes
     #[arg(long, default_value_t = 0)]
     pub repeaters: usize,
-    /// Further clients, which follow the feed of changes. A remote cluster must watch the prefix `audit:`
+    /// Further clients, which follow the feed of changes, and as many subscribers. A remote cluster must watch the prefix `audit:`
     #[arg(long, default_value_t = 0)]
     pub mirrors: usize,
     /// So many new clients come each second, with a transaction each, however many still wait
@@ -130,7 +131,7 @@ impl Load {
             login,
             timeout,
             mix: Mix::new(),
-            codec: Codec { prefix: format!("audit:{:08x}", fastrand::u32(..)) },
+            codec: Codec { prefix: format!("audit:{:08x}", fastrand::u32(..)), publishes: false.into() },
             history: Mutex::default(),
             stopping: AtomicBool::new(false),
             queues: OnceLock::new(),

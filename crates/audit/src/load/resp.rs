@@ -121,7 +121,7 @@ impl Connection {
         io::copy(&mut self.stream, &mut io::sink())
     }
 
-    fn read(&mut self) -> io::Result<Reply> {
+    pub fn read(&mut self) -> io::Result<Reply> {
         loop {
             match decode(&self.received) {
                 Ok(Some((frame, length))) => {

@@ -41,6 +41,9 @@ for _, change in ipairs(txn.changes) do
     redis.call('DEL', change[1])
   end
 end
+if txn.channel ~= '' then
+  redis.call('PUBLISH', txn.channel, txn.element:sub(1, -2))
+end
 if txn.fail then
   error('<<' .. table.concat(lists, '|') .. '>>')
 end

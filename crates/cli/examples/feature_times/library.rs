@@ -137,7 +137,35 @@ fn waiting(harbor: &Harbor, waiters: u64) -> Result<()> {
         harbor.transaction().writes([key(0)]).run(move |tx| tx.set(&object(0), &round))?;
         all_see()
     };
-    time("Show a change to n/100 followers", change, |round| vec![Some(round); waiters as usize])
+    time("Show a change to n/100 followers", change, |round| vec![Some(round); waiters as usize])?;
+    drop(followers);
+    let mut subscribers =
+        (0..waiters).map(|_| harbor.subscribe(["news"])).collect::<harbor::Result<Vec<_>>>()?;
+    let tell = |round| {
+        harbor.atomically(move |tx| tx.publish("news", &round))?;
+        let heard = runtime
+            .block_on(futures_util::future::join_all(subscribers.iter_mut().map(|it| it.next_async())));
+        heard
+            .into_iter()
+            .flatten()
+            .map(|message| message?.value.decode())
+            .collect::<harbor::Result<Vec<u64>>>()
+    };
+    time("Send a message to n/100 subscribers", tell, |round| vec![round; waiters as usize])?;
+    subscribers.truncate(1);
+    let flood = |_| {
+        for first in (0..waiters * 100).step_by(BATCH) {
+            harbor.atomically(move |tx| {
+                (first..first + BATCH as u64).try_for_each(|n| tx.publish("news", &n))
+            })?;
+        }
+        subscribers[0]
+            .by_ref()
+            .take(waiters as usize * 100)
+            .map(|it| it?.value.decode())
+            .collect::<harbor::Result<Vec<u64>>>()
+    };
+    time("Send n messages to one subscriber", flood, |_| Vec::from_iter(0..waiters * 100))
 }
 
 /// Runs a body with a clone of a collection's handle, which remembers where things were.

@@ -110,7 +110,26 @@ fn waiting(server: &mut Connection, client: &Client, waiters: u64) -> Result<()>
             |other: &mut Connection| Ok(redis::from_redis_value::<(String, u64)>(&other.recv_response()?)?.1);
         assert_eq!(others.iter_mut().map(taken).sum::<Result<u64>>()?, (0..waiters).sum::<u64>());
         Ok(began.elapsed())
-    })
+    })?;
+    others.iter_mut().try_for_each(|other| cmd("SUBSCRIBE").arg("news").exec(other))?;
+    let hear = |other: &mut Connection| {
+        Ok(redis::from_redis_value::<(String, String, u64)>(&other.recv_response()?)?.2)
+    };
+    let tell = |round| {
+        cmd("PUBLISH").arg(("news", round)).exec(server)?;
+        others.iter_mut().map(hear).collect::<Result<Vec<_>>>()
+    };
+    time("Send a message to n/100 subscribers", tell, |round| vec![round; waiters as usize])?;
+    others.truncate(1);
+    let flood = |_| {
+        for first in (0..waiters * 100).step_by(BATCH) {
+            let mut batch = redis::pipe();
+            (first..first + BATCH as u64).for_each(|number| _ = batch.publish("news", number));
+            batch.exec(server)?;
+        }
+        (0..waiters * 100).map(|_| hear(&mut others[0])).collect::<Result<Vec<_>>>()
+    };
+    time("Send n messages to one subscriber", flood, |_| Vec::from_iter(0..waiters * 100))
 }
 
 /// Times the loading of a new collection. `words` are an item's arguments.

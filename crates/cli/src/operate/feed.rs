@@ -79,14 +79,14 @@ pub fn print_changes(args: ChangesArgs) -> Result<()> {
     }
     let mut end = None;
     if args.catch_up {
-        let note_end = |_: &str, now| Ok(end.replace(now).is_some());
-        cluster.block_on(feed::follow(client, &prefix, None, note_end))?;
+        let note_end = |_: &[u8], now| Ok(end.replace(now).is_some());
+        feed::follow(client, &prefix, None, note_end)?;
     }
     // The first line says where it begins.
     let mut told = after.map(|_| Instant::now());
-    cluster.block_on(feed::follow(client, &prefix, after, |lines, position| {
+    feed::follow(client, &prefix, after, |lines, position| {
         let goes_on = end.is_none_or(|end| position < end);
-        show_part(lines.as_bytes())?;
+        show_part(lines)?;
         if !lines.is_empty() && goes_on {
             told = Some(Instant::now());
         } else if !goes_on || told.is_none_or(|told| told.elapsed() >= POSITION_INTERVAL) {
@@ -94,5 +94,5 @@ pub fn print_changes(args: ChangesArgs) -> Result<()> {
             told = Some(Instant::now());
         }
         Ok(goes_on)
-    }))
+    })
 }

@@ -24,9 +24,12 @@ pub(super) struct FlowControl {
     outbound: Map<NodeId, ByteWindow<Shipment>>,
     /// Bytes that have come from each hub since its last receipt.
     landed: Map<NodeId, usize>,
-    /// Orders the feed's commits: it passes that of any hub whose commits this one's may depend on. Zero while nothing is watched.
+    /// Orders the feed's commits: it passes that of any hub whose commits this one's may depend on. Zero until it meets one.
     stamp: u64,
 }
+
+/// A lower version is no stamp, and raises none. So versions stay short on the wire while no record has notes.
+const LEAST_STAMP: u64 = 1 << 21;
 
 struct Shipment {
     object: ObjectId,
@@ -47,7 +50,7 @@ impl FlowControl {
     }
 
     pub fn next_stamp(&mut self) -> u64 {
-        self.stamp += 1;
+        self.stamp = self.stamp.max(LEAST_STAMP) + 1;
         self.stamp
     }
 
@@ -91,7 +94,7 @@ impl FlowControl {
     }
 
     pub fn note_arrival(&mut self, cx: &mut Context, from: NodeId, transfer: &ObjectTransfer) {
-        if self.view.feed.is_on() {
+        if transfer.version > LEAST_STAMP {
             self.stamp = self.stamp.max(transfer.version);
         }
         let landed = self.landed.entry(from).or_default();

@@ -95,7 +95,7 @@ impl Epochs {
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
             writes: Vec::new(),
             chunk: OpenChunk::default(),
-            retention: Retention::default(),
+            retention: Retention::new(first),
             full_bytes: epoch_allowance(&view).min(cx.settings.limits.window_bytes / 8),
             own_bytes: cx.settings.limits.window_bytes / 2,
             last_large: Epoch(0),

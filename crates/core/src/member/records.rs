@@ -9,6 +9,7 @@ use super::run::{Run, RunState};
 use crate::admission::BudgetVerdict;
 use crate::context::Context;
 use crate::types::client::{Call, Failure, MAX_OBJECT_BYTES, MAX_RECORD_BYTES, TxnId};
+use crate::types::feed::{has_messages, with_messages};
 use crate::types::memory::AddedBytes;
 use crate::types::messages::{AcceptedRecords, GrantId, Report, ToHub};
 use crate::types::prefetch::READ_AHEAD;
@@ -28,9 +29,13 @@ impl LocalMember {
         if bytes > MAX_RECORD_BYTES || writes.iter().any(|(_, value)| value.len() > MAX_OBJECT_BYTES) {
             return self.refuse(cx, id, Failure::TooLarge);
         }
-        let size = |object| value_in(objects, object).map_or(0, |value| value.len());
-        let replaced = writes.iter().map(|&(object, _)| size(object));
-        let sizes = writes.iter().map(|(object, value)| (size(*object), value.len()));
+        // A message takes no room from the data.
+        let size = |(object, new): &(ObjectId, Value)| match *object {
+            ObjectId::MESSAGE => new.len(),
+            object => value_in(objects, object).map_or(0, |value| value.len()),
+        };
+        let replaced = writes.iter().map(size);
+        let sizes = writes.iter().map(|write| (size(write), write.1.len()));
         let confirms = matches!(state, Some(RunState::NeedsConfirmation(_)));
         let excuse = txn.run.as_ref().map(|run| run.excuse).unwrap_or_default();
         let growth = || bytes as isize - replaced.clone().sum::<usize>() as isize;
@@ -60,7 +65,8 @@ impl LocalMember {
         if confirms {
             return self.confirm(cx, id, Some(notes));
         }
-        let writes = self.session.last_writes(cx, txn);
+        let mut writes = self.session.last_writes(cx, txn);
+        let notes = if has_messages(&writes) { with_messages(&notes, &mut writes) } else { notes };
         // They would only spare it a run, if the record were lost.
         if !self.may_keep_values(cx, id) {
             self.txns[id].run.iter_mut().for_each(Run::forget_values);
@@ -105,7 +111,8 @@ impl LocalMember {
     /// Makes a record that keeps the turn. Without `notes` its writes are refused, and stay with the run.
     #[inline(never)]
     fn confirm(&mut self, cx: &mut Context, id: TxnId, notes: Option<Value>) {
-        let writes = if notes.is_none() { Vec::new() } else { self.txns[id].take_early_writes() };
+        let mut writes = if notes.is_none() { Vec::new() } else { self.txns[id].take_early_writes() };
+        let notes = notes.map(|it| if has_messages(&writes) { with_messages(&it, &mut writes) } else { it });
         self.note_early_writes(id, writes.len());
         let txn = &mut self.txns[id];
         let record = self.session.record(Some(id), writes, notes.unwrap_or_default(), true);

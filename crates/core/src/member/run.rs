@@ -171,5 +171,6 @@ fn lap(cx: &Context, timed_until: &mut Option<Time>) -> Duration {
 }
 
 pub(super) fn written(writes: &[(ObjectId, Value)]) -> impl Iterator<Item = Want> {
-    writes.iter().map(|&(object, _)| Want { object, mode: Mode::Write })
+    let objects = writes.iter().map(|&(object, _)| object).filter(|&object| object != ObjectId::MESSAGE);
+    objects.map(|object| Want { object, mode: Mode::Write })
 }

@@ -1,16 +1,19 @@
 //! A transaction that declares only reads runs on a snapshot (`hub/snapshots/`). That is durable before it comes, so
 //! a body that keeps to it has committed when it returns.
 //!
-//! A snapshot locks nothing, and may be out of date by then. So a body that writes or confirms gives it up, and takes
+//! A snapshot locks nothing, and may be out of date by then. So a body that writes, publishes or confirms gives it up, and takes
 //! a turn. One that needs another object takes a new snapshot, in which it can [read on](super::reading_on). Either way
 //! its run stands if what it has read is the same there. One that has told a time to live stands if that key is the same in another.
 
 use super::LocalMember;
 use super::hold::Hold;
+use super::run::{Run, RunState};
 use super::txn::Txn;
 use crate::context::Context;
 use crate::types::client::TxnId;
+use crate::types::feed::has_messages;
 use crate::types::messages::{Ask, ToHub};
+use crate::types::planted::Bug;
 use crate::types::{Epoch, Rare, Value};
 
 impl LocalMember {
@@ -43,6 +46,11 @@ impl LocalMember {
     #[inline(never)]
     pub(super) fn commit_on_snapshot(&mut self, cx: &mut Context, id: TxnId) {
         let run = self.txns[id].run.as_ref();
+        let publishes = |run: &Run| matches!(&run.state, RunState::Finished(writes) if has_messages(writes));
+        if run.is_some_and(publishes) && !cx.planted(Bug::PublishOnSnapshot) {
+            self.outgrow_snapshot(cx, id);
+            return self.proceed_out_of_turn(cx, id);
+        }
         assert!(
             run.is_some_and(|run| run.needs().next().is_none()),
             "a body that has written commits on a snapshot"

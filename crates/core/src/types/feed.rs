@@ -37,6 +37,8 @@ pub struct Feed {
     pub(crate) since: Vec<(Vec<u8>, Epoch)>,
     /// The same for the patches.
     pub(crate) patches_since: Option<Epoch>,
+    /// The same for having been off.
+    pub(crate) off_since: Option<Epoch>,
     /// The cluster's id. Whatever may lose a commit makes a new cluster.
     pub(crate) era: Incarnation,
 }
@@ -138,6 +140,28 @@ pub struct FeedStatus {
     pub lag_ms: u64,
 }
 
+/// A message to a channel, as a write that needs no object. A run's messages follow all its other writes. They count as writes
+/// until its record is made, which has them as notes.
+pub fn message(channel: &[u8], body: &[u8]) -> (ObjectId, Value) {
+    let mut note = Notes::default();
+    note.add(NoteSubject::Channel(channel), body);
+    (ObjectId::MESSAGE, note.into_value())
+}
+
+#[inline]
+pub(crate) fn has_messages(writes: &[(ObjectId, Value)]) -> bool {
+    writes.last().is_some_and(|(object, _)| *object == ObjectId::MESSAGE)
+}
+
+/// Takes the messages out of the writes, and returns the notes with them.
+#[cold]
+pub(crate) fn with_messages(notes: &Value, writes: &mut Vec<(ObjectId, Value)>) -> Value {
+    let messages =
+        writes.split_off(writes.iter().take_while(|(object, _)| *object != ObjectId::MESSAGE).count());
+    Vec::from_iter([&notes[..]].into_iter().chain(messages.iter().map(|(_, note)| &note[..]))).concat()[..]
+        .into()
+}
+
 impl FeedPolicy {
     pub fn is_valid(&self) -> bool {
         self.prefixes.len() <= MAX_PREFIXES && self.prefixes.iter().all(|it| it.len() <= MAX_PREFIX_BYTES)
@@ -203,8 +227,17 @@ impl FeedOrders {
         let since = kept.filter_map(|it| Some((it.clone(), self.in_view.since(it).or(opened)?))).collect();
         let keeps_patches = self.in_view.policy.keeps_patches && self.policy.keeps_patches;
         let patches_since = self.in_view.patches_since.or(opened).filter(|_| keeps_patches);
-        self.in_view =
-            Feed { revision: self.revision, policy: self.policy.clone(), since, patches_since, era };
+        let stays_off =
+            !self.in_view.is_on() && self.policy.prefixes.is_empty() && !self.policy.keeps_patches;
+        let off_since = self.in_view.off_since.or(opened).filter(|_| stays_off);
+        self.in_view = Feed {
+            revision: self.revision,
+            policy: self.policy.clone(),
+            since,
+            patches_since,
+            off_since,
+            era,
+        };
     }
 }
 

@@ -48,6 +48,9 @@ impl ObjectId {
     /// So are those that end with these 16 bits, from format 31 on. They are the pieces of the feed.
     const PIECE: u16 = 0xfeed;
 
+    /// A write to this is a [message](super::feed::message). No object has it, and no record that is sent.
+    pub(crate) const MESSAGE: ObjectId = ObjectId(u64::MAX << 16 | Self::PIECE as u64);
+
     /// `hash` must be uniform over all 64 bits: shards and tables take their bits from it.
     pub fn from_hash(hash: u64) -> ObjectId {
         ObjectId(if hash & Self::USER_BITS == 0 { hash | 1 } else { hash }).clear_of_pieces()

@@ -86,6 +86,8 @@ pub enum Bug {
     /// Objects leave a hub without its stamp.
     LeaveUnstamped,
     KeepNoPatchOfDeletion,
+    /// A body that has only read and published commits as a reader does, with no record.
+    PublishOnSnapshot,
     // Links
     NeverSplit,
     // Guests

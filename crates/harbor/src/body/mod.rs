@@ -15,6 +15,7 @@ pub(crate) mod moment;
 pub(crate) mod nesting;
 mod object;
 mod parts;
+mod publishing;
 pub(crate) mod run;
 pub(crate) mod stack;
 mod stopwatch;

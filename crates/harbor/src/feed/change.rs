@@ -4,6 +4,7 @@ use super::Position;
 use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
 use crate::encoding::notes::{CLEARED, EditNote, KeyNote};
+use crate::error::{Error, Result};
 use crate::tree::{End, sorted};
 use harbor_core::feed::{NoteSubject, NotedCommit, Notes};
 
@@ -54,8 +55,8 @@ pub enum Edit {
 }
 
 impl Commit {
-    /// `None` if anything may have changed.
-    pub(super) fn read(noted: &NotedCommit) -> Option<Commit> {
+    /// It is a gap if anything may have changed.
+    pub(crate) fn read(noted: &NotedCommit) -> Result<Commit> {
         let change = |(subject, body)| match subject {
             NoteSubject::Name(key) => {
                 Some(Change::of(key, postcard::from_bytes(body).unwrap_or(KeyNote::ReadAgain)))
@@ -63,8 +64,10 @@ impl Commit {
             NoteSubject::Everything if body == CLEARED => Some(Change::Cleared),
             _ => None,
         };
-        let changes = Notes::read(&noted.notes).map(change).collect::<Option<_>>()?;
-        Some(Commit { position: noted.position, unix_millis: noted.date, changes })
+        let changes = Notes::read(&noted.notes).map(change).collect::<Option<_>>();
+        let changes = changes
+            .ok_or(Error::FeedGap("a restore, or a transaction too large to describe, has followed it"))?;
+        Ok(Commit { position: noted.position, unix_millis: noted.date, changes })
     }
 }
 

@@ -6,6 +6,7 @@ use crate::encoding::envelope::Kind;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ciborium::Value as Cbor;
 use serde_json::{Number, Value, json};
+use std::io::Write;
 
 /// Marks a number that JSON cannot hold. A bare string would be taken for text, if a client gave it back.
 pub(super) const NUMBER: &str = "$number";
@@ -13,20 +14,61 @@ pub(super) const NUMBER: &str = "$number";
 impl Commit {
     /// One line, as `harbor changes` prints it.
     pub fn to_json(&self) -> String {
+        let mut line = Vec::new();
+        self.write_json(&mut line);
+        String::from_utf8(line).expect("JSON is text")
+    }
+
+    pub(crate) fn write_json(&self, out: &mut Vec<u8>) {
         let Commit { position, unix_millis, changes } = self;
-        format!(r#"{{"position":"{position}","unix_millis":{unix_millis},"changes":{}}}"#, list(changes))
+        write!(out, r#"{{"position":"{position}","unix_millis":{unix_millis},"changes":"#).expect(GROWS);
+        write_changes(changes, out);
+        out.push(b'}');
     }
 }
 
-pub(crate) fn list(changes: &[Change]) -> Value {
-    changes.iter().map(of_change).collect()
+const GROWS: &str = "a vector takes any write";
+
+pub(crate) fn write_changes(changes: &[Change], out: &mut Vec<u8>) {
+    out.push(b'[');
+    for (nth, change) in changes.iter().enumerate() {
+        out.extend((nth > 0).then_some(b','));
+        write_change(change, out);
+    }
+    out.push(b']');
 }
 
-fn of_change(change: &Change) -> Value {
-    match change {
-        Change::Set { key, value, expires } => {
-            json!({"change": "set", "key": text(key), "value": of_item(value), "expires": expires})
+/// Most changes set a key. Making a `Value` of each would take most of a reader's time.
+fn write_set(key: &[u8], value: &Item, expires: Option<i64>, out: &mut Vec<u8>) {
+    out.extend_from_slice(br#"{"change":"set","expires":"#);
+    serde_json::to_writer(&mut *out, &expires).expect(GROWS);
+    out.extend_from_slice(br#","key":"#);
+    write_text(key, out);
+    out.extend_from_slice(br#","value":"#);
+    match value.kind {
+        Kind::String => write_text(&value.bytes, out),
+        _ => serde_json::to_writer(&mut *out, &of_item(value)).expect(GROWS),
+    }
+    out.push(b'}');
+}
+
+/// What [`text`] gives.
+fn write_text(bytes: &[u8], out: &mut Vec<u8>) {
+    match str::from_utf8(bytes) {
+        Ok(text) => serde_json::to_writer(out, text).expect(GROWS),
+        Err(_) => {
+            out.extend_from_slice(br#"{"base64":""#);
+            let start = out.len();
+            out.resize(start + bytes.len().div_ceil(3) * 4, 0);
+            BASE64_STANDARD.encode_slice(bytes, &mut out[start..]).expect("it has room");
+            out.extend_from_slice(br#""}"#);
         }
+    }
+}
+
+fn write_change(change: &Change, out: &mut Vec<u8>) {
+    let json = match change {
+        Change::Set { key, value, expires } => return write_set(key, value, *expires, out),
         Change::Deleted { key, had_expired } => {
             json!({"change": "deleted", "key": text(key), "had_expired": had_expired})
         }
@@ -36,7 +78,8 @@ fn of_change(change: &Change) -> Value {
         }
         Change::ReadAgain { key } => json!({"change": "read_again", "key": text(key)}),
         Change::Cleared => json!({"change": "cleared"}),
-    }
+    };
+    serde_json::to_writer(out, &json).expect(GROWS);
 }
 
 fn of_edit(kind: Kind, edit: &Edit) -> Value {

@@ -23,7 +23,9 @@
 //! its changes. After [`Error::FeedGap`](crate::Error::FeedGap) it begins again.
 
 mod change;
+mod cursor;
 pub(crate) mod json;
+pub(crate) mod messages;
 pub(crate) mod policy;
 mod reader;
 pub(crate) mod records;
@@ -31,7 +33,7 @@ mod state;
 
 pub use crate::tree::End;
 pub use change::{Change, Commit, Edit};
+pub(crate) use cursor::commits_in;
 pub use harbor_core::feed::{FeedPolicy as Policy, FeedPosition as Position, MAX_PREFIX_BYTES, MAX_PREFIXES};
 pub use reader::Commits;
-pub(crate) use reader::page_of;
 pub use state::PrefixSnapshot;

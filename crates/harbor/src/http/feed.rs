@@ -5,12 +5,14 @@
 use super::Client;
 use super::access::{NoAuthority, OtherFormat};
 use super::backup::{await_serving_node, stream_from};
-use crate::feed::{Policy, Position, json, policy};
+use crate::feed::{Commit, Policy, Position, commits_in, json, policy};
 use crate::{Error, Harbor};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use harbor_core::feed::{FeedPage, FeedTopic};
 use http_body_util::{BodyExt, Channel};
 use serde::{Deserialize, Serialize};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
@@ -20,6 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Each page takes a connection, so a reader that has caught up lets a few commits gather.
 const PAGE_INTERVAL: Duration = Duration::from_millis(20);
+const LARGE_PAGE_BYTES: usize = 256 << 10;
 
 /// A change to the policy. The empty one only asks for it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,15 +33,6 @@ pub struct FeedOrder {
     pub keep_bytes: Option<u64>,
     pub keeps_patches: Option<bool>,
 }
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct LinesRequest {
-    prefix: Vec<u8>,
-    after: Option<Position>,
-}
-
-/// JSON lines and where they end, or why no other node would have them either.
-type FeedLines = Result<(String, Position), String>;
 
 /// Returns the policy, once it is in force.
 pub async fn order(client: &Client, order: &FeedOrder) -> Result<Policy> {
@@ -58,25 +52,56 @@ pub(super) fn take_order(harbor: &Harbor, order: &FeedOrder) -> crate::Result<Po
 }
 
 /// Hands `sink` the commits after a position, or from now on, as lines. It is also told how far they go, even if there are
-/// none, and ends the reading by returning false.
-pub async fn follow(
+/// none, and ends the reading by returning false. This blocks, and another thread fetches the next page meanwhile.
+pub fn follow(
     client: &Client,
     prefix: &[u8],
+    after: Option<Position>,
+    mut sink: impl FnMut(&[u8], Position) -> Result<bool>,
+) -> Result<()> {
+    let (client, topic, (pages, fetched)) =
+        (client.clone(), FeedTopic::Names(prefix.into()), sync_channel(1));
+    let runtime = super::runtime()?;
+    let fetching = std::thread::spawn(move || runtime.block_on(fetch(&client, topic, after, pages)));
+    let mut lines = Vec::new();
+    for page in fetched {
+        let (commits, end) = commits_in(postcard::from_bytes(&page)?, prefix)?;
+        let mut position = None;
+        lines.clear();
+        for commit in &commits {
+            match Commit::read(commit) {
+                Ok(commit) => commit.write_json(&mut lines),
+                Err(gap) => return position.map(|it| sink(&lines, it)).transpose().and(Err(gap.into())),
+            }
+            lines.push(b'\n');
+            position = Some(commit.position);
+        }
+        if !sink(&lines, end)? {
+            return Ok(());
+        }
+    }
+    fetching.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Until nobody takes the pages, or one is a refusal.
+async fn fetch(
+    client: &Client,
+    topic: FeedTopic,
     mut after: Option<Position>,
-    mut sink: impl FnMut(&str, Position) -> Result<bool>,
+    pages: SyncSender<Bytes>,
 ) -> Result<()> {
     let (mut node, mut answered) = (await_serving_node(client, TIMEOUT / 3).await?, Instant::now());
     loop {
-        let (request, asked) =
-            (serde_json::to_vec(&LinesRequest { prefix: prefix.into(), after })?, Instant::now());
+        let (request, asked) = (postcard::to_stdvec(&(&topic, after))?, Instant::now());
+        let mut is_large = false;
         match client.post(node, "/api/changes", request.into(), TIMEOUT).await {
             Ok(answer) => {
-                let (lines, position) =
-                    serde_json::from_slice::<FeedLines>(&answer)?.map_err(|why| anyhow!(why))?;
-                if !sink(&lines, position)? {
+                let (next, page) = postcard::take_from_bytes::<Option<Position>>(&answer)?;
+                is_large = page.len() >= LARGE_PAGE_BYTES;
+                if pages.send(answer.slice_ref(page)).is_err() || next.is_none() {
                     return Ok(());
                 }
-                (after, answered) = (Some(position), Instant::now());
+                (after, answered) = (next, Instant::now());
             }
             Err(error)
                 if error.is::<NoAuthority>()
@@ -87,24 +112,18 @@ pub async fn follow(
             }
             Err(_) => node = await_serving_node(client, PATIENCE).await?,
         }
-        sleep(PAGE_INTERVAL.saturating_sub(asked.elapsed())).await;
+        if !is_large {
+            sleep(PAGE_INTERVAL.saturating_sub(asked.elapsed())).await;
+        }
     }
 }
 
-/// The node's end of [`follow`]. It takes no thread while it waits.
-pub(super) async fn lines(
-    harbor: &Harbor,
-    LinesRequest { prefix, after }: LinesRequest,
-) -> Result<FeedLines> {
-    let Some(after) = after else { return Ok(Ok((String::new(), harbor.feed_position_async().await?))) };
-    let mut commits = harbor.changes(prefix, after);
-    match commits.next_batch(usize::MAX).await {
-        Ok(batch) => {
-            Ok(Ok((batch.iter().map(|commit| commit.to_json() + "\n").collect(), commits.position())))
-        }
-        Err(error @ (Error::FeedGap(_) | Error::NotWatched(_))) => Ok(Err(error.to_string())),
-        Err(error) => Err(error.into()),
-    }
+/// The node's end of [`follow`]: where the page ends, and then the page as it is stored. It takes no thread while it waits.
+pub(super) async fn page(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
+    let (topic, after) = postcard::from_bytes(request)?;
+    let page = harbor.ask_feed(topic, after, usize::MAX)?.await?;
+    let next = if let FeedPage::Commits { next, .. } = page { Some(next) } else { None };
+    Ok(postcard::to_stdvec(&(next, page))?)
 }
 
 /// Hands `sink` a snapshot as whole lines, and returns its position. Only the last line has that.
@@ -151,8 +170,13 @@ pub(super) fn stream_snapshot(
         let position = snapshot.position();
         for page in snapshot {
             let page = page?;
-            let lines = page.chunks(1).map(|change| format!("{{\"changes\":{}}}\n", json::list(change)));
-            sink(lines.collect::<String>().into())?;
+            let mut lines = Vec::new();
+            for change in page.chunks(1) {
+                lines.extend_from_slice(br#"{"changes":"#);
+                json::write_changes(change, &mut lines);
+                lines.extend_from_slice(b"}\n");
+            }
+            sink(lines)?;
         }
         sink(format!("{{\"position\":\"{position}\",\"changes\":[]}}\n").into())
     })

@@ -42,7 +42,6 @@ pub use guests::GuestInfo;
 pub(crate) use inbox::{Inbox, Input};
 pub(crate) use procedures::Registered;
 pub use pulse::Pulse;
-pub(crate) use scans::PageResult;
 pub(crate) use shared::Runtime;
 pub(crate) use submission::{Outcome, Submission};
 pub(crate) use threads::start;

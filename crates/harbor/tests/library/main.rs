@@ -14,6 +14,7 @@ mod guests;
 mod large_values;
 mod membership;
 mod memory;
+mod messages;
 mod one_time;
 mod open_bugs;
 mod overload;

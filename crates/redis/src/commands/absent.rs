@@ -1,11 +1,7 @@
 //! What Redis has and Harbor does not, so that the error can say why.
 
 /// Each reason, and the commands to which it applies.
-const ABSENT: [(&str, &str); 4] = [
-    (
-        "publish/subscribe is not transactional memory, so Harbor does not have it. To wait for work, use BLPOP",
-        "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
-    ),
+const ABSENT: [(&str, &str); 3] = [
     (
         "streams are not transactional memory, so Harbor does not have them. Use a list or a sorted set",
         "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim",

@@ -1,21 +1,23 @@
 //! Every command: its name, how many words it takes, what it may do, where its keys are, and its code.
 
+use super::Listening::{Count, Join, Leave};
 use super::SessionCommand::{
     Auth, ClientGetname, ClientId, ClientInfo, ClientSetname, ConfigResetstat, Hello, Info,
 };
 use super::expiry::Unit::{Ex, ExAt, Px, PxAt};
 use super::lists::End::{Left, Right};
+use super::publishing::ChannelKind::{Pattern, Plain, Shard};
 use super::sets::Algebra::{Difference, Intersection, Union};
 use super::sorted_sets::Extreme::{Max, Min};
 use super::sorted_sets::combine::{self, Use};
 use super::sorted_sets::ranges::{self, By};
 use super::{
-    Command, Control, Handler, Keys, Request, blocking, expiry, hashes, keys, lcs, lists, local, records,
-    script, sets, sorted_sets, strings, walks,
+    Command, Control, Handler, Keys, Request, blocking, expiry, hashes, keys, lcs, lists, local, publishing,
+    records, script, sets, sorted_sets, strings, walks,
 };
 use crate::error::{Outcome, quoted};
 use crate::resp::{Arg, Reply};
-use Handler::{Blocking, Data, Local, Script, Session, Walk};
+use Handler::{Blocking, Data, Listening, Local, Script, Session, Walk};
 use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
 const NONE: Keys = Keys::None;
@@ -187,6 +189,20 @@ pub static COMMANDS: &[Command] = &[
     command("flushdb",      -1, Admin,     NONE, Walk(walks::flushdb)),
     command("keys",          2, ReadOnly,  NONE, Walk(walks::keys)),
     command("scan",         -2, ReadOnly,  NONE, Walk(walks::scan)),
+    // Channels
+    command("psubscribe",   -2, ReadOnly,  NONE, Listening(Join(Pattern))),
+    command("publish",       3, ReadWrite, NONE, Data(|space, args| publishing::publish(space, args, Plain))),
+    command("pubsub|channels", -2, ReadOnly, NONE, Listening(Count)),
+    command("pubsub|numpat", 2, ReadOnly,  NONE, Listening(Count)),
+    command("pubsub|numsub", -2, ReadOnly, NONE, Listening(Count)),
+    command("pubsub|shardchannels", -2, ReadOnly, NONE, Listening(Count)),
+    command("pubsub|shardnumsub", -2, ReadOnly, NONE, Listening(Count)),
+    command("punsubscribe", -1, ReadOnly,  NONE, Listening(Leave(Pattern))),
+    command("spublish",      3, ReadWrite, NONE, Data(|space, args| publishing::publish(space, args, Shard))),
+    command("ssubscribe",   -2, ReadOnly,  NONE, Listening(Join(Shard))),
+    command("subscribe",    -2, ReadOnly,  NONE, Listening(Join(Plain))),
+    command("sunsubscribe", -1, ReadOnly,  NONE, Listening(Leave(Shard))),
+    command("unsubscribe",  -1, ReadOnly,  NONE, Listening(Leave(Plain))),
     // Transactions
     command("discard",       1, ReadOnly,  NONE, Handler::Control(Control::Discard)),
     command("exec",          1, ReadOnly,  NONE, Handler::Control(Control::Exec)),

@@ -111,7 +111,7 @@ impl Listener {
                     futures_timer::Delay::new(Duration::ZERO).await;
                     let _ = started.send(Ok(()));
                     let service = self.shared.service.clone();
-                    service.watch_clients().or(self.run(socket, stopped)).await;
+                    service.watch_clients().or(service.relay_messages()).or(self.run(socket, stopped)).await;
                     Ok(())
                 })
             });

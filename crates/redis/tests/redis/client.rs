@@ -81,7 +81,7 @@ impl<S: Read + Write> Client<S> {
                 self.0.read_exact(&mut bytes).unwrap();
                 format!("{}\"{}\"", kind.trim_matches('$'), bytes[..length].escape_ascii())
             }
-            (kind @ ("*" | "%" | "~"), Ok(count)) => {
+            (kind @ ("*" | "%" | "~" | ">"), Ok(count)) => {
                 let items = (0..count * if kind == "%" { 2 } else { 1 }).map(|_| self.reply());
                 format!("{kind}[{}]", items.collect::<Vec<_>>().join(", "))
             }

@@ -14,6 +14,7 @@ mod abandoned;
 mod abandoned_tls;
 mod against_redis;
 mod blocking;
+mod channels;
 mod clocks;
 mod databases;
 mod faults;

@@ -63,6 +63,8 @@ pub(crate) struct Quirks {
     /// It is a call of a procedure, whatever its stream says.
     pub is_call: bool,
     pub is_unknown_to_hubs: bool,
+    /// It says what it has done, if it [is such a one](publishes).
+    pub may_publish: bool,
 }
 
 impl Body for Job {
@@ -195,6 +197,13 @@ impl Work {
                 tx.set(shadow_of(object), shadow_value(tag));
             }
         }
+        if self.quirks.may_publish && publishes(&self.record) {
+            let seen = Vec::from_iter(self.record.seen.iter().map(|seen| (seen.object, seen.tag.0)));
+            let said =
+                postcard::to_stdvec(&(tag.0, self.record.writes, seen)).expect("numbers can be written");
+            let (nowhere, message) = harbor_core::feed::message(b"done", &said);
+            tx.set(nowhere, message);
+        }
         Ok(())
     }
 
@@ -203,6 +212,11 @@ impl Work {
         self.revealed.extend(self.confirming_since.take().map(|since| (since, tx.now(), seen.to_vec())));
         Ok(())
     }
+}
+
+/// Every writer does, and some readers.
+pub(crate) fn publishes(record: &Record) -> bool {
+    record.writes > 0 || record.tag().0 & 0x600 == 0
 }
 
 pub(crate) fn id_of(object: u32) -> ObjectId {

@@ -2,7 +2,7 @@
 
 mod job;
 
-pub(crate) use job::{Job, Quirks, ballast, check_shadow, id_of, shadow_of};
+pub(crate) use job::{Job, Quirks, ballast, check_shadow, id_of, publishes, shadow_of};
 
 use crate::{Ended, Outcome, World, ms};
 use harbor_core::client::{Failure, Trace};
@@ -27,6 +27,7 @@ pub(crate) struct Clients {
     pub hosted_runs: Vec<Record>,
     /// The world's time at the workload's second 0.
     pub epoch: Time,
+    pub may_publish: bool,
 }
 
 impl Clients {
@@ -39,6 +40,7 @@ impl Clients {
             revealed: Vec::new(),
             hosted_runs: Vec::new(),
             epoch: Time(0),
+            may_publish: false,
         }
     }
 
@@ -69,7 +71,7 @@ impl Clients {
         Job::Work(Box::new(Work {
             generator: self.generator(node).clone(),
             transaction,
-            quirks,
+            quirks: Quirks { may_publish: self.may_publish, ..quirks },
             record,
             index,
             confirming_since: None,

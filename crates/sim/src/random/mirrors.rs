@@ -5,9 +5,11 @@
 //! snapshot at that snapshot's position, and the history's checker vouches for snapshots.
 //!
 //! In half the runs one mirror is a backup that follows: it has the values themselves, and applies the hubs' patches to them.
+//! In a quarter nothing is watched, and the only reader is a [subscriber](super::subscribers).
 
 use super::dice::Dice;
-use crate::clients::Job;
+use super::subscribers::Heard;
+use crate::clients::{Clients, Job};
 use crate::{Setup, World};
 use fastrand::Rng;
 use harbor_core::client::Objects;
@@ -39,6 +41,7 @@ pub(super) struct Mirrors {
 
 struct Mirror {
     topic: FeedTopic,
+    heard: Option<Heard>,
     copy: Option<Copy>,
     /// A snapshot that it is reading, and the next page of that.
     loading: Option<(Option<Copy>, Scan)>,
@@ -72,6 +75,7 @@ impl Mirrors {
         let mut rng = Rng::with_seed(crate::object_id(setup.seed.rotate_left(8)).0);
         let mirror = |topic| Mirror {
             topic,
+            heard: None,
             copy: None,
             loading: None,
             goal: None,
@@ -83,13 +87,25 @@ impl Mirrors {
         let topics = prefixes.into_iter().map(|prefix| FeedTopic::Names(prefix.into()));
         let keeps_patches = setup.seed % 2 == 1;
         setup.copies_of_writes = 1 + usize::from(keeps_patches);
-        let mirrors = topics.chain(keeps_patches.then_some(FeedTopic::Patches)).map(mirror).collect();
+        let mirrors = match setup.seed % 4 {
+            2 => vec![mirror(FeedTopic::Channels(Value::ABSENT))],
+            _ => topics.chain(keeps_patches.then_some(FeedTopic::Patches)).map(mirror).collect(),
+        };
         Mirrors { is_fickle: rng.one_in(3), keeps_patches, rng, mirrors, is_ending: false, commits: 0 }
+    }
+
+    pub fn have_subscriber(&self) -> bool {
+        matches!(self.mirrors[0].topic, FeedTopic::Channels(_))
+    }
+
+    pub fn check_messages(&self, clients: &Clients) {
+        self.mirrors.iter().flat_map(|mirror| &mirror.heard).for_each(|heard| heard.check(clients));
     }
 
     /// Has the operator watch everything, unless that is so already. Returns whether it is.
     pub fn watch(&mut self, world: &mut World<Job>, nodes: &[NodeId]) -> bool {
-        let is_watched = world.view().is_some_and(|view| view.feed.policy.prefixes.contains(&b""[..]));
+        let is_watched = self.have_subscriber()
+            || world.view().is_some_and(|view| view.feed.policy.prefixes.contains(&b""[..]));
         if !is_watched {
             self.order(world, nodes, |policy, _| _ = policy.prefixes.insert(Vec::new()));
         }
@@ -99,7 +115,7 @@ impl Mirrors {
     /// Perhaps the operator changes the policy.
     pub fn stir(&mut self, world: &mut World<Job>, nodes: &[NodeId]) {
         let is_fickle = self.is_fickle;
-        if self.rng.one_in(if is_fickle { 2 } else { 6 }) {
+        if self.rng.one_in(if is_fickle { 2 } else { 6 }) && !self.have_subscriber() {
             self.order(world, nodes, |policy, rng| {
                 let prefix = rng.pick(&PREFIXES[usize::from(!is_fickle)..]);
                 if is_fickle && rng.one_in(4) {
@@ -185,7 +201,10 @@ impl Mirrors {
     fn take(&mut self, mirror: &mut Mirror, page: Page, now: Time) {
         match *page.feed.expect("the page has a position") {
             FeedPage::Commits { next, .. } if mirror.loading.is_some() => {
-                mirror.load(&page.objects, page.cursor, next)
+                mirror.load(&page.objects, page.cursor, next);
+                if matches!(mirror.topic, FeedTopic::Channels(_)) {
+                    mirror.heard.get_or_insert_with(|| Heard::new(now));
+                }
             }
             FeedPage::Commits { commits, next } => {
                 self.commits += commits.len() as u64;
@@ -213,7 +232,7 @@ impl Mirror {
         if let FeedTopic::Names(prefix) = &self.topic {
             let named = objects.iter().map(|(object, value)| (name_of(*object), digest(value)));
             copy.digests.extend(named.filter(|(name, _)| name.starts_with(prefix)));
-        } else {
+        } else if self.topic == FeedTopic::Patches {
             copy.values.extend(objects.iter().map(|(object, value)| (*object, value.to_vec())));
         }
         match cursor {
@@ -231,6 +250,10 @@ impl Mirror {
             for (subject, body) in Notes::read(&commit.notes) {
                 if (subject, &self.topic) == (NoteSubject::Patches, &FeedTopic::Patches) {
                     Patch::read(body).for_each(|patch| copy.patch(&patch.expect("the hub has made it")));
+                    continue;
+                }
+                if let (NoteSubject::Channel(_), Some(heard)) = (subject, &mut self.heard) {
+                    heard.take(body);
                     continue;
                 }
                 let (NoteSubject::Name(name), &[found, left]) = (subject, body.as_chunks().0) else {

@@ -22,6 +22,7 @@
 //! | No wake-up is lost, and each item is taken once; what a waiter reads is current and durable | `waiting.rs`, with [`Skew::Waiting`] |
 //! | The same promises for guests that come, freeze and vanish | `guests.rs`, with [`Skew::Guests`] |
 //! | The feed has every commit once, in an order that explains them, or refuses its reader | `mirrors.rs`, with [`Skew::Feed`] |
+//! | A message is sent if and only if its transaction commits, and in such an order | `subscribers.rs`, with the same |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod arrivals;
@@ -44,6 +45,7 @@ mod snapshots;
 mod space;
 mod standstill;
 mod stranded;
+mod subscribers;
 mod traffic;
 mod trial;
 mod twins;

@@ -124,6 +124,7 @@ impl Traffic {
             let Some((due, (node, stream))) = self.due.pop() else { break };
             self.sent += 1;
             let quirks = Quirks {
+                may_publish: false,
                 shadowed: self.shadowed,
                 has_no_deadline: !self.has_deadlines || self.rng.bool(),
                 locks_reads: self.sent.is_multiple_of(5),

@@ -485,6 +485,7 @@ impl Trial {
         }
         self.settle("a change to the feed");
         mirrors.begin();
+        self.clients.may_publish = mirrors.have_subscriber();
         self.mirrors = Some(mirrors);
     }
 
@@ -500,6 +501,7 @@ impl Trial {
             assert!(commits(self) > before, "stuck: a mirror gets no further\n{}", self.world.describe());
             before = commits(self);
         }
+        self.mirrors.iter().for_each(|mirrors| mirrors.check_messages(&self.clients));
     }
 
     fn take_census(&mut self) -> bool {

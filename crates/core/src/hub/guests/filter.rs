@@ -220,7 +220,8 @@ impl Hub {
         require(writes.iter().all(|(object, _)| !object.is_internal()), "guest: writes an internal object")?;
         let are_sound = writes.iter().all(|(object, value)| cx.settings.guest_writes.allows(*object, value));
         require(are_sound, "guest: writes a bad object, or one of the cluster's own")?;
-        let most_notes = if writes.is_empty() || !self.view.feed.is_on() { 0 } else { MAX_NOTES_BYTES };
+        let for_changes = if writes.is_empty() || !self.view.feed.is_on() { 0 } else { MAX_NOTES_BYTES };
+        let most_notes = if conduct.may_write { for_changes + MAX_RECORD_BYTES - bytes } else { 0 };
         require(record.notes.len() <= most_notes, "guest: sends too many notes")?;
         (conduct.last_record, conduct.records) = (record.number, conduct.records + 1);
         let cost = MESSAGE_BYTES + writes.len() * OBJECT_BYTES + bytes + record.notes.len();

@@ -7,9 +7,6 @@ use crate::types::recovery_point::before;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Value};
 
-/// What all homes together send for one fetch, beside its first epoch.
-const FETCH_BYTES: usize = 1 << 20;
-
 /// Those that wait for their first epoch. Each hub limits how many it sends.
 #[derive(Default)]
 pub(in crate::log) struct ChunkFetches(Vec<(NodeId, Epoch)>);
@@ -30,7 +27,7 @@ impl ChunkFetches {
         for (hub, first) in self.0.extract_if(.., |&mut (_, first)| first <= applied) {
             let mut chunks = Chunks { first, through: applied, has_dropped: false, pieces: Vec::new() };
             for shard in &own {
-                add_pieces(&mut chunks, shard, FETCH_BYTES / view.shards.len());
+                add_pieces(&mut chunks, shard, super::stretch_bytes(cx) / view.shards.len());
             }
             cx.send_now(hub, Scanning::Chunks(Box::new(chunks)));
         }

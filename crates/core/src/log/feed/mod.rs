@@ -21,3 +21,9 @@
 pub(super) mod home;
 pub(super) mod readers;
 pub(super) mod retention;
+
+/// What all homes together send for one fetch beside its first epoch, and a hub for one question. A reader gets so much in a round
+/// trip, which on a crowded machine takes ticks.
+fn stretch_bytes(cx: &crate::context::Context) -> usize {
+    cx.settings.limits.window_bytes / 2
+}

@@ -14,7 +14,10 @@ use crate::types::{Epoch, NodeId, Rare, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-const PAGE_BYTES: usize = 1 << 20;
+/// Stretches that follow each other are joined up to this size, and any page may have it.
+const JOINED_BYTES: usize = 1 << 20;
+/// Beyond that, a page has so much room for each commit that its reader has asked for.
+const ASKED_BYTES: usize = 256;
 /// What a commit takes beside its notes, roughly.
 const COMMIT_BYTES: usize = 64;
 const MOST_STRETCHES: usize = 64;
@@ -50,7 +53,7 @@ pub(in crate::log) struct Horizon {
 pub(in crate::log) struct Readers {
     /// By the epoch that they need next.
     waiting: BTreeMap<Epoch, Vec<(FeedReader, FeedPosition)>>,
-    /// Those of these epochs for which no fetch has begun, oldest first.
+    /// The epochs that readers need next, or soon will, and for which no fetch has begun. Oldest first.
     unfetched: VecDeque<Epoch>,
     /// By their first epochs.
     fetches: BTreeMap<Epoch, ChunkFetch>,
@@ -172,6 +175,9 @@ impl Readers {
     fn begin_fetches(&mut self, cx: &mut Context, view: &View, durable: Epoch) {
         let is_past = |first: Epoch| first.0 + RECENT_EPOCHS < durable.0;
         for first in std::mem::take(&mut self.unfetched) {
+            if self.fetches.contains_key(&first) {
+                continue;
+            }
             if is_past(first) && self.fetches.keys().filter(|&&other| is_past(other)).count() >= MOST_FETCHES
             {
                 self.unfetched.push_back(first);
@@ -190,13 +196,15 @@ impl Readers {
             return self.put_off.push((reader, next));
         }
         let (mut commits, mut bytes) = (Vec::new(), 0);
+        let most_bytes =
+            reader.most_commits.saturating_mul(ASKED_BYTES).max(JOINED_BYTES).min(super::stretch_bytes(cx));
         'page: while let Some(stretch) =
             self.stretches.iter().rfind(|it| (it.first..=it.last).contains(&next.epoch))
         {
             for commit in
                 &stretch.commits[stretch.commits.partition_point(|commit| commit.position <= next)..]
             {
-                if commits.len() >= reader.most_commits.max(1) || bytes >= PAGE_BYTES {
+                if commits.len() >= reader.most_commits.max(1) || bytes >= most_bytes {
                     break 'page;
                 }
                 next = commit.position;
@@ -208,12 +216,17 @@ impl Readers {
             }
             next = view.feed.end_of(stretch.last);
         }
+        // The homes are asked for what follows while the answer is on its way.
+        if !self.stretches.iter().any(|it| (it.first..=it.last).contains(&next.epoch))
+            && !self.fetches.contains_key(&next.epoch)
+            && !self.waiting.contains_key(&next.epoch)
+            && self.unfetched.back() != Some(&next.epoch)
+        {
+            self.unfetched.push_back(next.epoch);
+        }
         if let Some(oldest) = commits.first() {
             self.note_lag(cx.now, (cx.settings.appraiser.date)().saturating_sub(oldest.date).max(0) as u64);
             return reader.answer(cx, FeedPage::Commits { commits, next });
-        }
-        if !self.waiting.contains_key(&next.epoch) && !self.fetches.contains_key(&next.epoch) {
-            self.unfetched.push_back(next.epoch);
         }
         self.waiting.entry(next.epoch).or_default().push((reader, next));
     }
@@ -221,13 +234,13 @@ impl Readers {
     /// The newest is kept, however large it is.
     fn keep(&mut self, cx: &Context, mut new: FeedStretch) {
         if let Some(mut last) =
-            self.stretches.pop_back_if(|it| it.last.next() == new.first && it.bytes < PAGE_BYTES)
+            self.stretches.pop_back_if(|it| it.last.next() == new.first && it.bytes < JOINED_BYTES)
         {
             last.commits.append(&mut new.commits);
             new = FeedStretch { last: new.last, bytes: last.bytes + new.bytes, ..last };
         }
         let mut bytes = new.bytes + self.stretches.iter().map(|stretch| stretch.bytes).sum::<usize>();
-        while (bytes > cx.settings.limits.window_bytes || self.stretches.len() >= MOST_STRETCHES)
+        while (bytes > 2 * cx.settings.limits.window_bytes || self.stretches.len() >= MOST_STRETCHES)
             && let Some(oldest) = self.stretches.pop_front()
         {
             bytes -= oldest.bytes;

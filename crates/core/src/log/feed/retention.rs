@@ -14,14 +14,24 @@ use std::time::Duration;
 /// How often a home that writes nothing looks for pieces that have grown too old.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// While the feed is off it has only messages, and keeps at most so many bytes of them.
+const MESSAGE_BYTES: u64 = 32 << 20;
+/// What it has from before then goes at this age. Among that may be messages that are still on their way.
+const LEFTOVER_MS: u64 = 3000;
+
 pub(in crate::log) struct Retention {
+    /// The view's first epoch.
+    opening: Epoch,
     /// It next looks once it has applied this epoch, or at that time if it has dropped nothing since.
     epoch: Epoch,
     time: Time,
 }
 
 impl Retention {
+    pub fn new(opening: Epoch) -> Retention {
+        Retention { opening, epoch: Epoch(0), time: Time(0) }
+    }
+
     #[inline]
     pub fn is_due(&self, now: Time, applied: Epoch) -> bool {
         applied >= self.epoch || now >= self.time
@@ -42,16 +52,16 @@ impl Retention {
     ) -> Vec<(ObjectId, Value)> {
         let (mut writes, mut may_keep_any) = (Vec::new(), false);
         for shard in shards {
-            may_keep_any |= !shard.is_complete() || shard.objects.census.chunks.kept_bytes() > 0;
+            may_keep_any |=
+                !shard.is_complete() && view.feed.is_on() || shard.objects.census.chunks.kept_bytes() > 0;
             if shard.is_complete() && writes.len() < most {
-                drop_oldest(cx, view, shard, (open, most), &mut writes);
+                drop_oldest(cx, view, shard, (self.opening, open, most), &mut writes);
             }
         }
-        (self.epoch, self.time) = match (writes.is_empty(), may_keep_any, view.feed.is_on()) {
-            (false, ..) => (open, Time::NEVER),
-            (true, true, true) => (applied.next(), cx.now + LOOK_EVERY),
-            (true, false, true) | (true, true, false) => (applied.next(), Time::NEVER),
-            (true, false, false) => (Epoch(u64::MAX), Time::NEVER),
+        (self.epoch, self.time) = match (writes.is_empty(), may_keep_any) {
+            (false, _) => (open, Time::NEVER),
+            (true, true) => (applied.next(), cx.now + LOOK_EVERY),
+            (true, false) => (applied.next(), Time::NEVER),
         };
         writes
     }
@@ -61,17 +71,22 @@ fn drop_oldest(
     cx: &mut Context,
     view: &View,
     shard: &Replica,
-    (open, most): (Epoch, usize),
+    (opening, open, most): (Epoch, Epoch, usize),
     writes: &mut Vec<(ObjectId, Value)>,
 ) {
     let (index, policy) = (&shard.objects.census.chunks, &view.feed.policy);
-    let share = if view.feed.is_on() { policy.keep_bytes / view.shards.len() as u64 } else { 0 };
-    let oldest_kept = (cx.settings.appraiser.date)().saturating_sub_unsigned(policy.keep_ms);
+    let off_since = (!view.feed.is_on()).then(|| view.feed.off_since.unwrap_or(opening));
+    let share =
+        policy.keep_bytes.min(off_since.map_or(u64::MAX, |_| MESSAGE_BYTES)) / view.shards.len() as u64;
+    let oldest_kept = |epoch| {
+        let age = policy.keep_ms.min(if Some(epoch) < off_since { LEFTOVER_MS } else { u64::MAX });
+        (cx.settings.appraiser.date)().saturating_sub_unsigned(age)
+    };
     let (mut kept, mut newest) = (index.kept_bytes(), None);
     for (epoch, object) in index.pieces_from(Epoch(0)).take(most) {
         let piece = shard.read(object);
         let Some(head) = PieceHead::of(&piece) else { continue };
-        if kept <= share && head.date >= oldest_kept && !is_ancient(epoch, open) {
+        if kept <= share && head.date >= oldest_kept(epoch) && !is_ancient(epoch, open) {
             break;
         }
         kept = kept.saturating_sub((piece.len() + PIECE_OVERHEAD) as u64);

@@ -10,7 +10,7 @@ use crate::backup::format::Milestone;
 use crate::backup::save;
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
-use crate::feed::{Position, page_of, policy};
+use crate::feed::{Position, policy};
 use harbor_core::feed::{FeedPage, FeedRefusal, FeedTopic};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -242,7 +242,7 @@ impl PatchPage {
     /// It waits about a second for a commit.
     pub async fn ask(harbor: &Harbor, after: Option<Position>) -> Result<PatchPage> {
         let (unix_millis, id_keys) = (unix_millis(), harbor.runtime().hasher.keys());
-        let page = page_of(harbor.ask_feed(FeedTopic::Patches, after, usize::MAX)?.await)?;
+        let page = harbor.ask_feed(FeedTopic::Patches, after, usize::MAX)?.await?;
         Ok(PatchPage { page, unix_millis, id_keys })
     }
 }

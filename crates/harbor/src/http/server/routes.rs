@@ -146,7 +146,7 @@ impl Endpoint {
                 let order = serde_json::from_slice(&body)?;
                 json(&self.long_call(move |harbor| feed::take_order(harbor, &order)).await??)
             }
-            "/api/changes" => json(&feed::lines(&self.harbor, serde_json::from_slice(&body)?).await?),
+            "/api/changes" => Ok(reply(BINARY, feed::page(&self.harbor, &body).await?)),
             "/api/patches" => {
                 let page = PatchPage::ask(&self.harbor, serde_json::from_slice(&body)?).await?;
                 Ok(reply(BINARY, postcard::to_stdvec(&page)?))

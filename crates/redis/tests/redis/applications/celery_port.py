@@ -1,7 +1,7 @@
 """Celery, unmodified: `celery_port.py PORT PORT`. This process uses one node, and Celery's own worker the other.
 
 Workers wait with BRPOP, bindings are sets, and what is not yet acknowledged is in a sorted set. Remote control, events
-and the `redis://` result backend need publish/subscribe, so they are switched off.
+and results go by publish/subscribe.
 """
 
 import os
@@ -10,8 +10,9 @@ import sys
 
 from celery import Celery, chain
 
-app = Celery("celery_port", broker=f"redis://127.0.0.1:{os.environ.get('PORT') or sys.argv[1]}", backend="rpc://")
-app.conf.update(worker_enable_remote_control=False, task_acks_late=True)
+URL = f"redis://127.0.0.1:{os.environ.get('PORT') or sys.argv[1]}"
+app = Celery("celery_port", broker=URL, backend=URL)
+app.conf.update(task_acks_late=True)
 
 
 @app.task
@@ -28,7 +29,6 @@ def moor(self):
 
 def main():
     command = [sys.executable, "-m", "celery", "--quiet", "--app", "celery_port", "worker", "--pool", "solo"]
-    command += ["--without-gossip", "--without-mingle", "--without-heartbeat"]
     environment = {**os.environ, "PORT": sys.argv[2]}
     worker = subprocess.Popen(command, cwd=os.path.dirname(os.path.abspath(__file__)), env=environment)
     try:
@@ -38,6 +38,7 @@ def main():
         assert (later.get(timeout=60), retried.get(timeout=60)) == (42, "moored")
         # The worker is blocked by now.
         assert chain(unload.s(1), unload.s(), unload.s())().get(timeout=60) == 8
+        assert len(app.control.ping(timeout=60, limit=1)) == 1
     finally:
         worker.kill()
         worker.wait()
