@@ -1,7 +1,7 @@
 //! Which nodes share a [store](NodeConfig::store).
 
 use super::{Config, NodeConfig};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// With so many nodes, a machine's disk is short of writes.
 const CROWDED: usize = 32;
@@ -60,27 +60,37 @@ impl Config {
                 ));
             }
         }
-        for (&(host, store), first) in &stores {
-            let data_dirs = self
-                .nodes
-                .iter()
-                .filter(|node| node.host() == host)
-                .map(|node| ("data_dir", node, &node.data_dir));
-            let others = stores.iter().filter(|((on, other), _)| *on == host && *other != store);
-            let mut folders = data_dirs.chain(others.map(|(&(_, other), &node)| ("store", node, other)));
-            if let Some((key, node, folder)) =
-                folders.find(|(.., folder)| folder.starts_with(store) || store.starts_with(folder))
-            {
-                return Err(format!(
-                    "the `store` of node {}, {}, and the `{key}` of node {}, {}, must lie apart: neither may be inside the other",
-                    first.id,
-                    store.display(),
-                    node.id,
-                    folder.display()
-                ));
-            }
-        }
-        Ok(())
+        let mut overlaps = stores
+            .iter()
+            .filter_map(|(&(_, store), first)| self.overlap_with_store(first, store, Path::to_owned));
+        overlaps.next().map_or(Ok(()), Err)
+    }
+
+    /// An error, if a data directory or another store of that machine is in this store, or around it.
+    pub(crate) fn overlap_with_store(
+        &self,
+        owner: &NodeConfig,
+        store: &Path,
+        resolve: fn(&Path) -> PathBuf,
+    ) -> Option<String> {
+        let neighbours = self.nodes.iter().filter(|node| node.host() == owner.host());
+        let data_dirs = neighbours.clone().map(|node| ("data_dir", node, &node.data_dir));
+        let others = neighbours.filter_map(|node| Some(("store", node, node.store.as_ref()?)));
+        let own = resolve(store);
+        let (key, node, folder) =
+            data_dirs.chain(others.filter(|(.., other)| *other != store)).find(|&(key, _, folder)| {
+                let folder = resolve(folder);
+                // The nodes of a rack may know their store by different names. Whose it is, the store says itself.
+                let is_same = key == "store" && folder == own;
+                !is_same && (folder.starts_with(&own) || own.starts_with(&folder))
+            })?;
+        Some(format!(
+            "the `store` of node {}, {}, and the `{key}` of node {}, {}, must lie apart: neither may be inside the other",
+            owner.id,
+            store.display(),
+            node.id,
+            folder.display()
+        ))
     }
 }
 

@@ -56,9 +56,26 @@ struct Writer {
     marks: Option<(Tenure, Handle)>,
 }
 
+/// The cluster file has been checked only by the paths as they are written. Links may lead anywhere.
+fn check_place(path: &Path, config: &Config, node: &NodeConfig) -> Result<(), String> {
+    if let Some(file) = path.ancestors().find(|it| it.exists()).filter(|it| !it.is_dir()) {
+        return Err(format!("{} is a file; name a directory", file.display()));
+    }
+    config.overlap_with_store(node, path, resolve).map_or(Ok(()), Err)
+}
+
+/// With the links followed, as far as it exists.
+fn resolve(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    let resolved =
+        path.ancestors().find_map(|it| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?)));
+    resolved.unwrap_or(path)
+}
+
 impl Store {
     /// Creates it if need be, as all its members may at once.
     pub fn open(path: &Path, config: &Config, node: &NodeConfig) -> Result<Store> {
+        check_place(path, config, node).map_err(|why| problem(path, why))?;
         let store = Store::create(path, &node.data_dir, owner::of_store(config, node))
             .map_err(|error| problem(path, error))?;
         store.claim(config, node).map_err(|why| problem(path, why))?;

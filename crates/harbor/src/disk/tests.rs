@@ -129,7 +129,8 @@ fn a_segment_that_cannot_bypass_the_cache_is_written_through_it() {
 /// A member, and a keeper that has opened its tenure.
 fn neighbours() -> (tempfile::TempDir, Rig, Rig) {
     let dir = tempfile::tempdir().unwrap();
-    let config = Config::new(vec![NodeConfig::new(NodeId(0), dir.path())]);
+    let config = Config::new(vec![NodeConfig::new(NodeId(0), dir.path().join("member"))]);
+    std::fs::create_dir(&config.nodes[0].data_dir).unwrap();
     let [member, mut keeper] = ["member", "keeper"].map(|name| {
         let store = Store::open(&dir.path().join("store"), &config, &config.nodes[0]).unwrap();
         Rig::with_store(&dir.path().join(name), Some(store))
@@ -193,7 +194,8 @@ fn a_write_to_a_store_whose_file_was_deleted_or_replaced_does_not_count() {
 #[test]
 fn a_store_is_refused_to_another_cluster_or_rack_and_so_is_a_folder_of_other_files() {
     let dir = tempfile::tempdir().unwrap();
-    let node = NodeConfig::new(NodeId(0), dir.path());
+    let node = NodeConfig::new(NodeId(0), dir.path().join("data"));
+    std::fs::create_dir(&node.data_dir).unwrap();
     let (config, path) = (Config::new(vec![node.clone()]), dir.path().join("store"));
     let ids = [(); 2].map(|()| Store::open(&path, &config, &node).unwrap().id);
     assert_eq!(ids[0], ids[1]);
@@ -201,7 +203,29 @@ fn a_store_is_refused_to_another_cluster_or_rack_and_so_is_a_folder_of_other_fil
     let (stranger, far) = (Config::new(vec![node.clone()]), NodeConfig { rack: 1, ..node.clone() });
     assert!(refusal(&path, &stranger, &node).contains("belongs to cluster"));
     assert!(refusal(&path, &config, &far).contains("a store of its own"));
-    assert!(refusal(dir.path(), &config, &node).contains("not Harbor's"));
+    std::fs::create_dir_all(dir.path().join("papers/old")).unwrap();
+    assert!(refusal(&dir.path().join("papers"), &config, &node).contains("not Harbor's"));
+}
+
+#[test]
+fn a_store_is_refused_if_it_is_a_file_or_a_link_leads_it_into_a_data_directory() {
+    let dir = tempfile::tempdir().unwrap();
+    let at = |name| dir.path().join(name);
+    let config = Config::new(vec![NodeConfig::new(NodeId(0), at("a")), NodeConfig::new(NodeId(1), at("b"))]);
+    for (folder, link) in [("a", "to-own"), ("b", "to-neighbours"), ("store", "to-store")] {
+        std::fs::create_dir(at(folder)).unwrap();
+        std::os::unix::fs::symlink(at(folder), at(link)).unwrap();
+    }
+    std::fs::write(at("notes"), "").unwrap();
+    let open = |name| Store::open(&at(name), &config, &config.nodes[0]).map_err(|error| error.to_string());
+    for name in ["to-own", "to-own/new/store", "to-neighbours/store"] {
+        assert!(open(name).err().unwrap().contains("must lie apart"), "{name}");
+    }
+    assert!(!at("a/new").exists());
+    for name in ["notes", "notes/store"] {
+        assert!(open(name).err().unwrap().contains("notes is a file; name a directory"), "{name}");
+    }
+    assert!(open("to-store").is_ok());
 }
 
 fn is_on_ext4(path: &Path) -> bool {
