@@ -24,7 +24,7 @@ Damage that is found later takes away neither the vote nor the answers: that nod
 To a cold start it shows the vacant voter id. So if every member runs and too few may vote, they start cold at once.
 
 ## Where the letter ends
-A node that lacks an epoch catches up when a checkpoint has made that epoch needless. That takes a live view, and a view takes a leader. So three things cannot wait.
+A node that lacks an epoch catches up when it has [repaired](repair.md) that, or a checkpoint has made it needless. Either takes a live view, and a view takes a leader. So three things cannot wait.
 
 - **The first election of a cold start.** Nobody has caught up, since nobody can tell a sound disk from an old one before a recovery. If none voted, a power cut would be for ever.
   By then each has been given the most advanced Raft log of [all members](cold-start.md). An old disk and a sound one may hold the very same bytes, so no rule can treat them differently.
@@ -37,7 +37,7 @@ A node that lacks an epoch catches up when a checkpoint has made that epoch need
 The first process under a node's id has forgotten nothing, and votes from its admission on. So does one that was let in as a joiner.
 
 ## What it costs
-- After a start, a node's clients wait until it has read its log back. If it lacks an epoch that it may have acknowledged, as it often does after a crash under load, they wait for a checkpoint of all the data too. `/ready` always did.
+- After a start, a node's clients wait until it has read its log back. If it lacks an epoch that it may have acknowledged, as it often does after a crash under load, they wait for its repair too. `/ready` always did. Before there was repair they waited for a checkpoint of all the data, and these times are from then.
   We timed a killed node's first answer, on three local nodes with 200 MB, twice in each case. It had taken 0.03 to 0.06 s. It now takes 0.5 to 1.3 s if the cluster was idle, 2.0 to 2.3 s under writes, and 1.7 to 2.4 s on an empty disk.
   The node is `up` no later than it was. The machine was busy, and the new build was not a release build.
 - A node of a cluster of one waits for that reading as well, so `Harbor::open` takes longer with a long log.

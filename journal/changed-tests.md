@@ -710,3 +710,12 @@ The two changes for tables, in `a_dropped_collection_leaves_no_part_even_if_all_
 A second reader found this change as strict, taken with that test. The same goes for the hunts that end, the audit's SIGCONT, and `kept_by_an_old_root`.
 
 The new test of full disks with stores was changed before it landed. It has 9 nodes for 7, since with uneven disks a minority's filled first. And it demands a third of what own files take, where it had demanded half and passed by 51 values to 48. That is weaker, but the faults that it found gave 0 and 18.
+
+## Repair
+| Test | Change | Strictness |
+|---|---|---|
+| Stories that hold `MessageKind::Store` to keep a member behind | That kind now includes the hub's order to [repair](repair.md). No story changed | The same |
+| `a_member_that_is_emptied_or_put_back_lists_nothing_that_its_directory_did_not_know_of` | It demanded that the member never holds the epoch, and that a checkpoint ends. Now it may hold it only once its own directory has the bytes, and must in the end. Three donors are held, so that the bookmark comes first | The same: both planted bugs still fail it |
+| `the_scrub_finds_a_damaged_slice_and_its_member_catches_up` | It demanded that the log is trimmed past the damage. Now every member of the store must have the value in its own files | The same |
+| `a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs` | The cut came 50 ms after three disks were emptied, and those have now caught up by then. It comes when all three are admitted | The same demands. It still must reach the wait for absentees |
+| Two rigs in `disk/tests.rs` | Their store lay inside the data directory, which opening one now refuses | The same |

@@ -73,8 +73,7 @@ An idle cluster logs nothing. It makes epochs of its own only to let a member ca
 ## Believing a disk
 A restarted node cannot know whether its disk is old. It assumes that it acknowledged every epoch that its hub had sent
 it, and has *caught up* when it holds all of those that are still needed. If it missed none, that is as soon as it has read
-them back. Otherwise the homes hurry a checkpoint, to move the log's start past what it lacks. We did not build the alternative, fetching the missing
-fragments: each would have to be decoded from k others and coded again, by a node that otherwise needs no coder.
+them back. Otherwise it [repairs](repair.md) what it lacks. At first the homes always hurried a checkpoint, to move the log's start past that, and they still do where it is cheaper.
 
 A hurried checkpoint adds a quarter to a busy epoch, and fills an idle one. It is gentler while few members need it.
 

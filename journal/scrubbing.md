@@ -23,6 +23,7 @@ one keeps the same fragments for years, and its disks can rot one after another 
 
 We chose by reasoning, and built one of each. Mending so can cost a whole checkpoint for one flipped bit, which we accept for an
 event so rare. It also works with a single node, which has no other disk but still has its memory.
+The first has since been built for restarts, as [repair](repair.md). Damage now takes that way too, and the checkpoint is left for what no other disk has.
 
 The pause after each read is that read's share of the period, a day by default. So there is no rate to tune: a log of 10 GB is read
 at 120 KB/s. The scrub rests during a recovery, and while the node is being mended.

@@ -63,6 +63,11 @@ The first fix goes by whether a member names a store, not by whether it has join
 | The hub always writes | It may be on another disk than some of its members |
 | One store for a machine | It would skip the delay between racks and sites in a test on one machine |
 
+## What came later
+- **The log was trimmed for the home whose cell stored it best.** An epoch takes a page in each store, and on each disk of a member that writes for itself. So one cell's log could be many times another's, and the log starts only where every home has come to. A hub whose cell's log was far too long then made epochs for ever, in vain.
+  It now tells the others where it wants the start (`CellState::trims_to`). Two of 700 random runs showed it, once members no longer caught up by checkpoints.
+- A member that had a seat in a tenure and wrote for itself never counted as having heard of a trim, which also kept an idle cluster logging.
+
 ## How we know
 `crates/core/tests/model/stores.rs` came first. It has keepers that stand still between any two steps, second keepers, restarts, power cuts, and directories and stores that are lost or put back.
 Its four settings take 0.48, 0.53, 2.0 and 1.1 million states, and nine weakened rules each break a property. The first form took 7 to 35 million, until it forgot what can no longer matter.
@@ -72,7 +77,7 @@ The simulator runs the real code with stores in a part of all random runs, and l
 `crates/cli/tests/operate/stores/` has real processes, also on disks that forget what was not flushed. The audit's `lost-stores` and `workloads/stores-lost.toml` lose whole stores under load.
 
 With stores forced on, 1,600 further runs of four skews gave no loss and no wrong answer. One tripped a check, seed 2943 of the ordinary faults: a member that had long been caught up had its store emptied under it, and the check took it for one that had never caught up.
-By its trace that is the check's mistake, which knows damage only by the count of damaged batches. It is not mended.
+By its trace that is the check's mistake, which knows damage only by the count of damaged batches. Harm that a running member finds in its store now adds to that count.
 
 ## What we got wrong
 - A member called itself caught up before its bookmark was synced. The model showed it.

@@ -329,7 +329,10 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
         story.start(node);
     }
     // Readmitted but not yet caught up, the wiped ones keep the leader in office, and cannot open a view.
-    story.run_for(ms(50));
+    let is_admitted = |story: &Story, node| story.node(node).unwrap().status().views.admitted;
+    story.run_until("they are back", |story| {
+        [root, others[2], others[3]].iter().all(|&it| is_admitted(story, it))
+    });
     story.partition(&[leader], &others[..2]);
     let Toll { refusers, .. } = toll(&mut story);
     assert!(story.reached(Rare::RecoveryWaitsForAbsentees) > 0);

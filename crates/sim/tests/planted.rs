@@ -71,6 +71,8 @@ caught! {
     skipping_the_seal: SkipSeal => MISSING_WRITE,
     skipping_a_sync: SkipSync => LOST_LOG,
     calling_an_old_disk_caught_up: TrustOldDisk => &["calls itself caught up"],
+    repairing_with_a_donors_index: RepairWithDonorsIndex,
+    catching_up_before_a_repair_is_synced: CaughtUpBeforeRepairIsSynced => &["calls itself caught up", TOO_FEW_COPIES[0]],
     answering_before_catching_up: AnswerBeforeCatchingUp => &["answers before it has caught up"],
     scanning_without_an_epoch: ScanWithoutEpoch => MISSING_WRITE,
     trusting_a_restarted_node: TrustRestartedNode => WRONG_ANSWER,

@@ -18,7 +18,7 @@ use crate::types::Rare;
 use crate::types::batch::Batch;
 use crate::types::inspect::Counters;
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart, ProbeMessage};
+use crate::types::messages::{ControlMessage, LogMessage, Message, MessagePart, ProbeMessage};
 use crate::types::packet::{Body, Packet, Signal};
 use crate::types::planted::Bug;
 use crate::types::settings::{HEADER_BYTES, Settings, Timing};
@@ -38,7 +38,7 @@ pub(crate) struct Outbox {
     waiting: SmallVec<[NodeId; 8]>,
     /// None of them is due before this.
     first_due: Time,
-    /// Peers that have been sent more than probes since [`Outbox::take_used`].
+    /// Peers that have been sent anything since [`Outbox::take_used`] that the view may depend on.
     used: Vec<NodeId>,
     to_self: Vec<Message>,
     packet_bytes: usize,
@@ -201,7 +201,7 @@ impl Outbox {
             self.waiting.push(to);
             link.due = Time::NEVER;
         }
-        if !link.used && !matches!(message, Message::Probe(_)) {
+        if !link.used && !matches!(message, Message::Probe(_) | Message::Log(LogMessage::Repair(_))) {
             link.used = true;
             self.used.push(to);
         }

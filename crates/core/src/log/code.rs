@@ -81,6 +81,20 @@ impl Coder {
         (k..).zip(encoder.encode()?.recovery_iter()).for_each(|(index, strip)| put(index, strip));
         Ok(())
     }
+
+    /// The fragment of that index, of a block that is not replicated.
+    pub fn fragment(&mut self, block: &[u8], code: (usize, usize), index: usize) -> Vec<u8> {
+        let mut fragment = vec![0; fragment_len(block.len(), code.0)];
+        for start in (0..fragment.len()).step_by(ENCODE_STRIP) {
+            let put = |of: usize, strip: &[u8]| {
+                if of == index {
+                    fragment[start..][..strip.len()].copy_from_slice(strip);
+                }
+            };
+            self.encode_strip(block, code, start, put).expect("the code supports any cluster's size");
+        }
+        fragment
+    }
 }
 
 /// All `n` fragments of a block, in one go.

@@ -3,12 +3,13 @@
 use super::hub_of;
 use super::marking::Marking;
 use super::recovery::rewrite;
+use super::repair::{self, Donor, Repair};
 use super::space::Meter;
 use super::store::FragmentStore;
 use crate::context::Context;
 use crate::types::disk::Tenure;
-use crate::types::messages::ToFanout;
-use crate::types::recovery_point::ViewTag;
+use crate::types::messages::{Lack, ToFanout};
+use crate::types::recovery_point::{LogPosition, RecoveryPoint, Span, ViewTag};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 
@@ -22,8 +23,10 @@ pub(super) struct HubLink {
     bookmarked: Option<(Tenure, Epoch)>,
     /// When to say hello or report again.
     pub repeat_at: Time,
-    /// What the hub was last told that this member needs.
-    pub needs: Option<Epoch>,
+    /// What the hub was last told that this member lacks.
+    pub lack: Option<Lack>,
+    pub repair: Repair,
+    pub donor: Donor,
     pub heard_from_hub: bool,
     /// Whether the hub is known to have the root's plan, so that nobody reads this member's report any more.
     pub has_plan: bool,
@@ -47,7 +50,9 @@ impl HubLink {
             has_named_store: false,
             bookmarked: None,
             repeat_at: cx.now,
-            needs: None,
+            lack: None,
+            repair: Repair::Idle,
+            donor: Donor::default(),
             heard_from_hub: false,
             has_plan: false,
             may_rewrite: rewrite::is_possible(view),
@@ -58,9 +63,10 @@ impl HubLink {
         }
     }
 
-    /// A hello makes the hub forget the member's store.
+    /// A hello makes the hub forget the member's store, and what it lacks.
     pub fn note_greeting(&mut self, store: &mut FragmentStore) {
         (self.has_named_store, self.bookmarked) = (false, None);
+        (self.lack, self.repair) = (None, Repair::Idle);
         self.marking.note_greeting();
         store.set_offer(None);
     }
@@ -76,6 +82,54 @@ impl HubLink {
             self.bookmarked = Some((tenure, epoch));
             cx.send(self.hub, ToFanout::Bookmarked(tenure, epoch));
         }
+    }
+
+    /// `newest` is the last epoch that the member lacks.
+    pub fn tell_lack(
+        &mut self,
+        cx: &mut Context,
+        store: &FragmentStore,
+        point: &RecoveryPoint,
+        newest: Option<Epoch>,
+    ) {
+        if self.greeted && self.lack.map(|lack| lack.end) != newest.map(Epoch::next) {
+            let first = store.log_start(&point.history);
+            let count = |last| repair::count_lacking(store, point, cx.me, Span { first, last });
+            let epochs = newest.filter(|_| !self.repair.has_failed()).map_or(0, count);
+            self.lack = newest.map(|newest| Lack { end: newest.next(), epochs });
+            cx.send_now(self.hub, ToFanout::Needs(self.lack));
+        }
+    }
+
+    /// Its own, and its part in others'. `point` is the newest that the member has heard of. Returns when to call again.
+    pub fn go_on_with_repairs(
+        &mut self,
+        cx: &mut Context,
+        store: &mut FragmentStore,
+        point: Option<&RecoveryPoint>,
+    ) -> Time {
+        self.donor.tick(cx, store);
+        let Some(point) = point.filter(|_| self.live) else { return Time::NEVER };
+        let wake = self.repair.tick(cx, store, point, self.lack.map_or(Epoch(0), |lack| lack.end));
+        if let Some(lack) = self.lack.as_mut().filter(|lack| lack.epochs > 0 && self.repair.has_failed()) {
+            lack.epochs = 0;
+            cx.send(self.hub, ToFanout::Needs(self.lack));
+        }
+        wake
+    }
+
+    /// Whether the member's marks have reached `owed`, or the last durable epoch before it. If not, they soon will.
+    ///
+    /// An earlier process may have acknowledged that epoch, and its marks be gone. Without new ones, damage to the log's
+    /// end would pass for a torn write.
+    pub fn has_marked(&self, store: &mut FragmentStore, owed: LogPosition) -> bool {
+        let (progress, view) = (store.progress(), self.tag.view);
+        let epoch = owed.epoch.min(progress.durable);
+        if (owed.view, progress.view) != (view, view) || !self.live || !store.holds(self.tag, epoch) {
+            return true;
+        }
+        store.marks.note_held((self.tag, epoch), self.marking.quorum);
+        store.marks.synced.held >= Some((self.tag, epoch))
     }
 
     pub fn tell_room(&mut self, cx: &mut Context, store: &mut FragmentStore) {

@@ -28,6 +28,7 @@ mod marking;
 mod objects;
 mod reads;
 mod recovery;
+mod repair;
 mod replica;
 pub mod salvage;
 mod scan;
@@ -52,7 +53,7 @@ use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
 use crate::types::witness::Witness;
-use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
+use crate::types::{Epoch, NodeId, ObjectId, Time, Value, ViewId};
 use recovery::RecoveryCoordinator;
 use replica::Replicas;
 use salvage::SavedTables;
@@ -148,6 +149,11 @@ impl Log {
         self.server.is_caught_up()
     }
 
+    /// Its view, once it has all the tables of which it is the standby.
+    pub fn warm_in(&self) -> ViewId {
+        self.roles.as_ref().filter(|roles| !roles.standby.is_copying()).map_or(ViewId(0), |it| it.view.id)
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.server.damaged().is_some()
     }
@@ -205,7 +211,8 @@ impl Log {
         };
         let replicas = &mut self.replicas;
         match (message, writer) {
-            (LogMessage::Member(message), _) => self.server.receive(cx, from, message),
+            (LogMessage::Member(message), _) => self.server.receive(cx, view, from, message),
+            (LogMessage::Repair(message), _) => self.server.take_repairing(cx, from, *message),
             (LogMessage::Keeper(order), _) if from == hub_of(view, cx.me) => self.obey(cx, from, *order),
             (LogMessage::Standby(message), _) => standby.receive(cx, view, replicas, from, message),
             (LogMessage::Root(message), _) => {

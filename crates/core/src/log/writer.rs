@@ -259,6 +259,7 @@ impl LogWriter {
                     |log_bytes| checkpoint::is_bloated(cx, view, log_bytes, table_bytes, shortage);
                 self.bloated = is_bloated(log_bytes)
                     || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
+                self.fanout.ask_for_trim(cx, if self.bloated { self.home.trim.target } else { Epoch(0) });
             }
         }
         self.loader.iter_mut().for_each(|loader| loader.decoder.tick(cx, view));

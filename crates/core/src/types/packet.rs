@@ -105,9 +105,11 @@ pub enum MessageKind {
     Durable,
     HomeAnswer,
     Closed,
+    /// Whatever gives a member fragments: a batch, or the order to repair.
     Store,
     Stored,
     Needs,
+    Repair,
     InStore,
     Offer,
     Bookmarked,
@@ -137,7 +139,10 @@ impl MessageKind {
             Message::Hub(ToHub::Answer(_)) => MessageKind::HomeAnswer,
             Message::Log(LogMessage::Copy(_)) => MessageKind::CopyRequest,
             Message::Log(LogMessage::Closed { .. }) => MessageKind::Closed,
-            Message::Log(LogMessage::Member(ToLogServer::Store { .. })) => MessageKind::Store,
+            Message::Log(LogMessage::Member(ToLogServer::Store { .. } | ToLogServer::Repair(_))) => {
+                MessageKind::Store
+            }
+            Message::Log(LogMessage::Repair(_)) => MessageKind::Repair,
             Message::Log(LogMessage::Hub(ToFanout::Stored(_))) => MessageKind::Stored,
             Message::Log(LogMessage::Hub(ToFanout::Needs(_))) => MessageKind::Needs,
             Message::Log(LogMessage::Hub(ToFanout::InStore(_))) => MessageKind::InStore,

@@ -28,6 +28,9 @@ pub enum Bug {
     ScanWithoutEpoch,
     /// A restarted node takes its disk for complete.
     TrustOldDisk,
+    /// A member takes a donor's fragment for its own.
+    RepairWithDonorsIndex,
+    CaughtUpBeforeRepairIsSynced,
     PaceByOwnShard,
     MeasureOwnDisk,
     NewSegmentAtEachStart,

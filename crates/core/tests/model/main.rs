@@ -6,6 +6,7 @@ mod elections;
 mod growth;
 mod log_end;
 mod marks;
+mod repair;
 mod spans;
 mod stores;
 
@@ -17,6 +18,7 @@ use harbor_core::quorum::{
     may_hide_growth, may_keep_code, most_members, witnesses, write_quorum,
 };
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
+use repair::{LOST_END_IS_TOLD, MARGIN_IS_KEPT, NO_FALSE_GAP, Repair};
 use spans::{MARGIN_IS_TRUE, RECOVERS, Spans};
 use stateright::{Checker, HasDiscoveries, Model};
 use stores::KeeperStep::{LookForSeal, Mark, Record, SyncMark, SyncRecord};
@@ -437,6 +439,32 @@ fn each_rule_of_stores_is_needed() {
         (NO_FALSE_BRANCH, Stores { closes_before_reporting: false, ..STORES }),
     ] {
         let checker = stores.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+        let path = checker.spawn_bfs().join().discovery(property);
+        println!("{:?}", path.expect("the weakened rule went unnoticed").into_actions());
+    }
+}
+
+const REPAIR: Repair =
+    Repair { members: 3, k: 1, only_durable: true, own_index: true, awaits_sync: true, awaits_mark: true };
+
+#[test]
+fn a_member_that_is_repaired_counts_again() {
+    for (members, k) in [(3, 1), (3, 2), (4, 1), (4, 2), (5, 3)] {
+        let checker = Repair { members, k, ..REPAIR }.checker().spawn_bfs().join();
+        println!("{members} members, k = {k}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn each_rule_of_repair_is_needed() {
+    for (property, repair) in [
+        (NO_FALSE_GAP, Repair { only_durable: false, ..REPAIR }),
+        (MARGIN_IS_KEPT, Repair { own_index: false, k: 2, ..REPAIR }),
+        (MARGIN_IS_KEPT, Repair { awaits_sync: false, ..REPAIR }),
+        (LOST_END_IS_TOLD, Repair { awaits_mark: false, ..REPAIR }),
+    ] {
+        let checker = repair.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
         let path = checker.spawn_bfs().join().discovery(property);
         println!("{:?}", path.expect("the weakened rule went unnoticed").into_actions());
     }

@@ -8,6 +8,7 @@ mod damage;
 mod log;
 mod rebuilding;
 mod recovery;
+mod repair;
 mod resizing;
 mod room;
 mod salvage;

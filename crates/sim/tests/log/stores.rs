@@ -345,7 +345,7 @@ fn a_member_that_is_emptied_or_put_back_lists_nothing_that_its_directory_did_not
         let mut story = one_store(5, 0, planted);
         let (hub, member) = (hub_and_others(&story).0, story.plain_members()[0]);
         let old = if is_emptied { Default::default() } else { story.save_disk(member) };
-        story.commit(hub, txn().add("berth", 1));
+        story.commit(hub, txn().set("ship", SHIP));
         let epoch = status(&story, hub).watermark;
         for _ in 0..2 {
             story.run_for(ms(500));
@@ -353,12 +353,17 @@ fn a_member_that_is_emptied_or_put_back_lists_nothing_that_its_directory_did_not
         }
         assert!(story.holdings(member).unwrap().epochs.contains_key(&epoch));
         story.rewind(member, old);
+        // So it has a new bookmark before any repair.
+        let donors = hub_and_others(&story).1.into_iter().filter(|&donor| donor != member);
+        donors.for_each(|donor| story.hold_from(donor, member, MessageKind::Repair));
         story.start(member);
         story.run_until("it has caught up", |story| {
-            assert!(!story.holdings(member).unwrap().epochs.contains_key(&epoch));
+            let is_listed = story.holdings(member).unwrap().epochs.contains_key(&epoch);
+            assert!(!is_listed || story.save_disk(member).contains(&SHIP.to_le_bytes()));
             story.is_caught_up(member)
         });
-        assert!(story.reached(Rare::CheckpointFinished) > 0);
+        assert!(story.save_disk(member).contains(&SHIP.to_le_bytes()));
+        story.heal();
         expect_only_packs(&mut story, &[member]);
     };
     for (is_emptied, bug) in [(true, Bug::ListBeforeBookmark), (false, Bug::TrustOldBookmark)] {
@@ -476,6 +481,31 @@ fn a_running_cluster_moves_out_of_its_store_and_back_node_by_node() {
     story.expect("berth", 11);
 }
 
+/// An epoch takes a page in each store. So one hub's members have a log many times as long as the others'.
+#[test]
+fn the_log_is_trimmed_for_the_store_that_has_the_fewest_members() {
+    let mut story =
+        in_stores(Setup::new(24).spread(1, 2).with(|settings| settings.cell_size = Some(12)), None);
+    let hubs = Vec::from_iter(story.view().hubs());
+    let loner = story.plain_members().into_iter().find(|&node| story.hub_of(node) == hubs[0]).unwrap();
+    story.name_store(loner, false);
+    story.restart(loner);
+    (0..20 * SEGMENT_PAGES).for_each(|_| _ = story.commit(hubs[1], txn().add("berth", 1)));
+    story.run_for(ms(10_000));
+    let watermark = status(&story, hubs[0]).watermark;
+    story.run_for(ms(1000));
+    assert_eq!(status(&story, hubs[0]).watermark, watermark, "the idle cluster goes on logging");
+    assert!(story.node(loner).unwrap().log_bytes() < 6 * SEGMENT_PAGES * ALIGN as u64);
+}
+
+/// A frozen process outlives the one that was started in its place, and so the store that was emptied with that.
+#[test]
+fn a_member_whose_store_is_emptied_under_it_counts_that_as_damage() {
+    let failure =
+        harbor_sim::random::run(2943, harbor_sim::random::Skew::None, |setup| setup.stores = true).err();
+    assert_eq!(failure.map(|failed| failed.to_string()), None);
+}
+
 #[test]
 fn the_scrub_finds_a_damaged_slice_and_its_member_catches_up() {
     let setup = Setup::new(9).spread(1, 3).with(|settings| {
@@ -490,7 +520,7 @@ fn the_scrub_finds_a_damaged_slice_and_its_member_catches_up() {
     });
     story.run_for(ms(5000));
     assert!(sharers.iter().all(|&node| story.is_caught_up(node)));
-    assert!(story.holdings(NodeId(3)).unwrap().log_start > harbor_core::Epoch(1));
+    assert!(sharers.iter().all(|&node| story.save_disk(node).contains(&SHIP.to_le_bytes())));
     story.expect("berth", SHIP);
 }
 

@@ -3,10 +3,11 @@
 //! A member is sent only a window of fragment batches beyond its acknowledgements. One that falls further
 //! behind misses the epochs that became durable without it, so it holds up nobody and fills no queue.
 
+use super::remedies::Remedy;
 use crate::context::Context;
 use crate::log::store::QUEUE_BYTES;
 use crate::types::Rare;
-use crate::types::messages::ToLogServer;
+use crate::types::messages::{Lack, ToLogServer};
 use crate::types::{Epoch, NodeId, Time};
 
 pub(super) struct MemberStream {
@@ -20,6 +21,8 @@ pub(super) struct MemberStream {
     pub is_put_off: bool,
     /// The highest epoch sent in this view, to any incarnation.
     pub sent: Epoch,
+    /// What that was when it last said hello.
+    sent_before: Epoch,
     /// The log start that went with its last new batch, since it said hello.
     log_start: Epoch,
     /// Oldest first.
@@ -32,8 +35,7 @@ pub(super) struct MemberStream {
     pub followed: Epoch,
     /// It was last pinged when this epoch was the next.
     pub pinged_before: Epoch,
-    /// The member is caught up once the log is trimmed to this epoch.
-    pub needs: Option<Epoch>,
+    pub lack: Option<(Lack, Remedy)>,
     /// The bytes that it can still store, and those of its log.
     pub room: Option<(u64, u64)>,
     pub is_tight: bool,
@@ -80,13 +82,14 @@ impl MemberStream {
             next: Epoch(0),
             is_put_off: false,
             sent: Epoch(0),
+            sent_before: Epoch(0),
             log_start: Epoch(0),
             unacknowledged: Vec::new(),
             owes_since: Time(0),
             share: None,
             followed: Epoch(0),
             pinged_before: Epoch(0),
-            needs: None,
+            lack: None,
             room: None,
             is_tight: false,
             room_for_rewrite: 0,
@@ -130,7 +133,14 @@ impl MemberStream {
     pub fn attach(&mut self) {
         let (state, &mut MemberStream { sent, room, room_for_rewrite, .. }) =
             (StreamState::Answering, &mut *self);
-        *self = MemberStream { state, sent, room, room_for_rewrite, ..MemberStream::new(self.member) };
+        *self = MemberStream {
+            state,
+            sent,
+            sent_before: sent,
+            room,
+            room_for_rewrite,
+            ..MemberStream::new(self.member)
+        };
     }
 
     /// Marks the stream as broken. Returns false if it already was.
@@ -165,7 +175,7 @@ impl MemberStream {
     pub fn note_sent(&mut self, dealt: Dealt, log_start: Epoch) {
         let Dealt { epoch, at: now, .. } = dealt;
         // It may hold an older batch already, and would then write nothing.
-        if epoch > self.sent || dealt.is_packed {
+        if epoch > self.sent_before || dealt.is_packed {
             self.log_start = log_start;
         }
         if self.unacknowledged.is_empty() {

@@ -7,6 +7,7 @@ mod keeping;
 mod ledger;
 mod member_stream;
 mod quorum;
+mod remedies;
 mod room;
 mod slot;
 mod stores;
@@ -25,6 +26,7 @@ use keeping::StoreStream;
 use ledger::Ledger;
 use member_stream::{Dealt, MemberStream};
 use quorum::Quorum;
+use remedies::Remedy;
 use room::Rooms;
 use slot::EpochSlot;
 use std::collections::VecDeque;
@@ -116,11 +118,6 @@ impl Fanout {
         self.quorum.cluster
     }
 
-    /// Whether a member of this cell waits for the log to be trimmed, which takes epochs.
-    pub fn has_needy_member(&self) -> bool {
-        self.state.needs.is_some()
-    }
-
     /// Whether one has missed the epochs of a trim. It hears of that only with another.
     pub fn has_untrimmed_member(&self) -> bool {
         self.has_member_that_starts_before(self.announced_start)
@@ -161,8 +158,8 @@ impl Fanout {
             (ToFanout::Hello(to), stream) => {
                 self.fetches.give_up(cx, view, from, None);
                 // A member that this view removes has no stream, but reports and supplies fragments.
-                let sent = stream.map_or(Epoch(0), |stream| self.streams[stream].sent);
-                cx.send_now(from, ToLogServer::HelloReply { to, sent });
+                let owed = stream.map_or(Epoch(0), |it| self.owed_after(cx, view, self.streams[it].sent));
+                cx.send_now(from, ToLogServer::HelloReply { to, owed });
                 if let Some(stream) = stream {
                     self.streams[stream].attach();
                     self.store_kept_by(stream).into_iter().for_each(|it| self.dismiss_keeper(cx, view, it));
@@ -183,8 +180,8 @@ impl Fanout {
                 .store_in(stream, tenure)
                 .into_iter()
                 .for_each(|store| self.dismiss_keeper(cx, view, store)),
-            (ToFanout::Needs(needs), Some(stream)) => {
-                self.streams[stream].needs = needs;
+            (ToFanout::Needs(lack), Some(stream)) => {
+                self.streams[stream].lack = lack.map(|lack| (lack, Remedy::Undecided));
                 self.review_cell(cx);
             }
             (ToFanout::Room { free, log }, Some(stream)) => {
@@ -252,6 +249,7 @@ impl Fanout {
             self.count_sharers(cx, view);
             self.recount(cx);
         }
+        self.choose_remedies(cx, view);
         cx.quorum_is_in_stores = usize::from(self.quorum.cluster.in_stores) >= self.quorum.need;
         if cx.now >= self.check_at {
             self.check(cx, view);
@@ -419,11 +417,12 @@ impl Fanout {
     fn review_cell(&mut self, cx: &Context) {
         let shortage = self.review_rooms(cx);
         let answering = || self.streams.iter().filter(|stream| stream.is_answering());
-        let needs = || answering().filter_map(|stream| stream.needs);
-        let (answering, needy) = (answering().count() as u16, needs().count() as u16);
+        let lacks = || answering().filter_map(|stream| stream.lack);
+        let needs = lacks().filter(|it| it.1 == Remedy::Checkpoint).map(|(lack, _)| lack.end).max();
+        let (answering, needy) = (answering().count() as u16, lacks().count() as u16);
         let is_joined = |stream: &&MemberStream| stream.is_answering() && stream.store_for(ENDLESS).is_some();
         let in_stores = self.streams.iter().filter(is_joined).count() as u16;
-        let state = CellState { answering, in_stores, needy, needs: needs().max(), shortage, ..self.state };
+        let state = CellState { answering, in_stores, needy, needs, shortage, ..self.state };
         if std::mem::replace(&mut self.state, state) != state {
             self.tell_at = self.tell_at.min(cx.now + linger(cx));
         }

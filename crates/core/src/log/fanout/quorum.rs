@@ -78,6 +78,7 @@ impl Quorum {
                 in_stores: all.in_stores.saturating_add(cell.in_stores),
                 needy: all.needy.saturating_add(cell.needy),
                 needs: all.needs.max(cell.needs),
+                trims_to: all.trims_to.max(cell.trims_to),
                 shortage: all.shortage.into_iter().chain(cell.shortage).reduce(Shortage::and),
                 memory: all.memory.and(cell.memory),
             });

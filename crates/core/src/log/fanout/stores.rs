@@ -170,8 +170,8 @@ impl Fanout {
             let turns = |epoch: Epoch| (epoch.0 + seat * FOLLOW_EVERY / sharers) / FOLLOW_EVERY;
             let stream = &mut self.streams[member];
             // The hub's own log sets the pace of its checkpoints.
-            let is_awaited = is_trimmed && (stream.member == cx.me || stream.needs.is_some())
-                || stream.needs.is_some_and(|needs| stream.followed.next() < needs);
+            let is_awaited = is_trimmed && (stream.member == cx.me || stream.lack.is_some())
+                || stream.lack.is_some_and(|(lack, _)| stream.followed.next() < lack.end);
             if is_awaited || turns(confirmed) > turns(was) {
                 stream.tell_to_follow(cx, confirmed, took);
             }

@@ -59,7 +59,7 @@ struct Checkpoint {
 /// How far the log should be trimmed, and how fast.
 #[derive(Default)]
 pub(in crate::log) struct TrimTarget {
-    target: Epoch,
+    pub target: Epoch,
     /// The log start when `target` was chosen. All homes see it move together, and so choose together.
     chosen_at: Option<Epoch>,
     /// By what fraction the log is over its budget.
@@ -206,6 +206,7 @@ impl TrimTarget {
                 [store.log_start_to_free(over(store.log_bytes())), ledger.log_start_to_free(over(sent))];
             self.target = targets[0].max(targets[1]);
         }
+        self.target = self.target.max(cluster.trims_to);
         self.is_pressed = self.excess > 0.0 && cluster.shortage.is_some_and(|it| it.tight > 0);
         // A slice takes a third of the room, or twice that. So if less than a quarter is left, it was measured wrongly.
         let room = cluster.least_room();

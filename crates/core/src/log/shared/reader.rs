@@ -122,8 +122,9 @@ impl StoreReader {
         harmed.map(|it| it.bookmark.tenure.view).max().map(|view| LogPosition { view, epoch: ENDLESS })
     }
 
-    pub fn lacks_store(&self) -> bool {
-        self.followed.iter().any(|it| it.harm == Some(Harm::StoreLacks))
+    /// The tenures of which the store lacks some or all.
+    pub fn lacking(&self) -> impl Iterator<Item = Tenure> {
+        self.followed.iter().filter(|it| it.harm == Some(Harm::StoreLacks)).map(|it| it.bookmark.tenure)
     }
 
     /// Brings the directory's copy up to date.

@@ -153,11 +153,17 @@ impl Reading {
 }
 
 impl FragmentStore {
-    /// Reads the first of these epochs, and as many of the rest as lie right behind it.
-    pub fn read(&self, cx: &mut Context, tag: ViewTag, epochs: Span) -> Option<Reading> {
+    /// Reads the first of these epochs, and as many of the rest as lie right behind it, up to about `most_bytes`.
+    pub fn read(
+        &self,
+        cx: &mut Context,
+        tag: ViewTag,
+        epochs: Span,
+        most_bytes: u64,
+        readers: StoreReaders,
+    ) -> Option<Reading> {
         let batches = self.index.range((tag, epochs.first)..=(tag, epochs.last));
-        self.holds(tag, epochs.first)
-            .then(|| Reading::of_stretch(cx, batches, u64::MAX, StoreReaders::All))?
+        self.holds(tag, epochs.first).then(|| Reading::of_stretch(cx, batches, most_bytes, readers))?
     }
 
     /// Forgets the batches that the read proves damaged, and the slices that it makes suspects.

@@ -19,6 +19,8 @@ pub(super) struct Segments {
     /// How full the current segment gets before the next is made ready. All members fill theirs in step, so
     /// this is random: those that share a disk would otherwise all write their zeros at the same moment.
     prepare_at: Option<u64>,
+    /// The same two of a second open segment, while that is set aside.
+    other_end: (Option<(u32, u64)>, Option<u64>),
     /// When the next surplus segment is due to go.
     remove_at: Option<Time>,
     /// `Some` while a record that does not fit makes its segment grow, so that no end of one goes unused. With the bytes of
@@ -92,6 +94,15 @@ impl Segments {
     /// The open segment, and where its next record goes.
     pub fn end(&self) -> Option<(u32, u64)> {
         self.end
+    }
+
+    /// Sets the open segment aside, and goes on with the one that was.
+    pub fn change_ends(&mut self) {
+        (self.end, self.prepare_at) = std::mem::replace(&mut self.other_end, (self.end, self.prepare_at));
+    }
+
+    pub fn close_other_end(&mut self) {
+        self.other_end = (None, None);
     }
 
     /// Moves on to that segment, whose first record has this serial number.
@@ -183,9 +194,9 @@ impl Segments {
 
     /// Oldest first. They are reused in that order, so that each keeps its listing in the next.
     fn free(&self) -> Vec<u32> {
-        let current = self.end.map(|(segment, _)| segment);
+        let open = [self.end, self.other_end.0].map(|end| end.map(|(segment, _)| segment));
         let mut free: Vec<u32> = self.files.keys().copied().collect();
-        free.retain(|&segment| self.files[&segment].uses == 0 && Some(segment) != current);
+        free.retain(|&segment| self.files[&segment].uses == 0 && !open.contains(&Some(segment)));
         free.sort_by_key(|segment| self.files[segment].serial);
         free
     }

@@ -7,7 +7,7 @@ use super::record::Key;
 use super::{DiskPlace, FragmentStore, Reading};
 use crate::context::Context;
 use crate::log::shared::{SeatOffer, StoreNews, StoreReader};
-use crate::types::disk::{File, OpId, StoreReaders, Tenure};
+use crate::types::disk::{File, OpId, StoreFile, StoreReaders, Tenure};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{History, LogPosition, RecoveryPoint};
 use crate::types::{Epoch, Rare, ViewId};
@@ -43,6 +43,12 @@ impl Sharing {
 
     pub fn harmed(&self) -> Option<LogPosition> {
         self.reader.as_ref()?.harmed()
+    }
+
+    /// Whether the slice is in a store that is not as its bookmark says. The bookmark goes once the member has caught up.
+    pub fn has_lost(&self, place: &DiskPlace) -> bool {
+        let File::Kept(StoreFile::Segment(tenure, _)) = place.file else { return false };
+        self.reader.as_ref().is_some_and(|reader| reader.lacking().any(|lacking| lacking == tenure))
     }
 
     pub fn suspect(&mut self, keys: impl IntoIterator<Item = Key>) {
@@ -82,7 +88,7 @@ impl FragmentStore {
     }
 
     pub fn lacks_store(&self) -> bool {
-        self.sharing.reader.as_ref().is_some_and(StoreReader::lacks_store)
+        self.sharing.reader.as_ref().is_some_and(|reader| reader.lacking().next().is_some())
     }
 
     pub fn has_suspects(&self) -> bool {
@@ -122,7 +128,9 @@ impl FragmentStore {
         Some((offer.tenure, synced.reached()))
     }
 
+    /// The member has caught up. So whatever it lacks from now on is damage, even if its disk was once found empty.
     pub fn note_mended(&mut self) {
+        self.label.born = Some(LogPosition::default());
         self.marks.note_mended();
         if let Some(reader) = &mut self.sharing.reader {
             reader.note_mended();
@@ -181,7 +189,7 @@ impl FragmentStore {
     }
 
     fn take_news(&mut self, cx: &mut Context, news: StoreNews, point: Option<&RecoveryPoint>) {
-        let (old, last_live) = (self.synced_progress(), point.map(|point| point.history.tag().view));
+        let last_live = point.map(|point| point.history.tag().view);
         self.sharing.later = None;
         for mark in &news.marks {
             let is_own = self.sharing.reader.as_ref().is_some_and(|it| it.has_bookmark_of(mark.tenure));
@@ -198,7 +206,7 @@ impl FragmentStore {
             }
         }
         let progress = self.label.progress;
-        self.label_is_due |= (progress.log_id, progress.log_start) != (old.log_id, old.log_start);
+        self.note_progress(progress);
         let is_needed = |&(tag, epoch): &Key| {
             let is_dead =
                 |point: &RecoveryPoint| Some(tag.view) <= last_live && !point.history.needs(tag, epoch);
@@ -221,6 +229,11 @@ impl FragmentStore {
         if !damaged.is_empty() {
             cx.reached(Rare::StoreReadFindsDamage);
             self.forget_damaged(cx, &damaged);
+        }
+        // A start may only have been given the wrong path.
+        if news.has_found_harm && !self.sharing.is_starting {
+            self.damaged +=
+                self.index.values().filter(|place| self.sharing.has_lost(place)).count().max(1) as u64;
         }
         self.sharing.has_found_damage |= news.has_found_harm || !damaged.is_empty();
         self.sharing.suspect(news.unreached);

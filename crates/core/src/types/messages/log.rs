@@ -1,6 +1,6 @@
 //! What the log's parts say to each other. Everything is sent within one view, in order.
 
-use super::{HomeQuestion, Message, Writes};
+use super::{HomeQuestion, Lack, Message, Repairing, Writes};
 use crate::types::charge::Charge;
 use crate::types::disk::{FileSystemId, StoreId, Tenure};
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, UserId, Value};
@@ -42,6 +42,8 @@ pub(crate) enum LogMessage {
     FileSystem(FileSystemId),
     /// From the hub: all that it has heard of its cell.
     FileSystems(Vec<(NodeId, FileSystemId)>),
+    /// Between any two members.
+    Repair(Box<Repairing>),
 }
 
 /// An object's value, logged again by a checkpoint.
@@ -82,8 +84,8 @@ pub(crate) enum ToFanout {
     Kept(Tenure, Option<Epoch>),
     /// From a keeper: it has met a seal, or lost a file.
     Resigned(Tenure),
-    /// From a member: it is caught up once the log is trimmed to this epoch.
-    Needs(Option<Epoch>),
+    /// From a member that has not caught up.
+    Needs(Option<Lack>),
     /// From a member: it can store so many bytes more, and its log has so many.
     Room { free: u64, log: u64 },
     /// From a member, for the root.
@@ -118,9 +120,11 @@ pub(crate) struct CellState {
     pub answering: u16,
     /// How many of those have their fragments go to a store.
     pub in_stores: u16,
-    /// How many of those wait to be caught up, and the log start that would make them all so.
+    /// How many of those wait to be caught up, and the log start for which those wait that a checkpoint is to help.
     pub needy: u16,
     pub needs: Option<Epoch>,
+    /// Where the hub would have the log start, while it is far too long here. Other cells may store it in far fewer pages.
+    pub trims_to: Epoch,
     /// `None` while all have ample disk space. Every count carries it, so it is short then.
     pub shortage: Option<Shortage>,
     /// The hub's, as a home.
@@ -143,11 +147,13 @@ pub(crate) struct Shortage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToLogServer {
-    /// Answers `Hello`. No earlier incarnation was sent an epoch of this view beyond `sent`.
+    /// Answers `Hello`. It must hold this view's epochs through `owed`. No earlier incarnation was sent a later one.
     HelloReply {
         to: Incarnation,
-        sent: Epoch,
+        owed: Epoch,
     },
+    /// Answers `Needs`: all that it lacks is durable, and it is to repair that.
+    Repair(Box<Progress>),
     /// To a member in a store that has been quiet.
     Ping,
     /// The packs of that tenure have a slice for this member, from this epoch on. It has been sent all earlier ones that
