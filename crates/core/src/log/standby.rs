@@ -39,7 +39,7 @@ impl Standby {
     }
 
     pub fn is_copying(&self) -> bool {
-        self.shards.values().any(|(warmth, _)| matches!(warmth, Warmth::Cold(_)))
+        self.shards.values().any(|(warmth, _)| *warmth != Warmth::Warm)
     }
 
     pub fn receive(

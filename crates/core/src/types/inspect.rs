@@ -164,7 +164,7 @@ pub struct LogStatus {
     /// The earlier memberships for which some of the log is still coded, as far as its disk knows.
     #[serde(default)]
     pub earlier_members: Vec<Vec<NodeId>>,
-    /// As a standby, it still copies a table from its home.
+    /// As a standby, it has yet to get a table from its home.
     #[serde(default)]
     pub copying: bool,
     pub disk_bytes: u64,
@@ -201,6 +201,9 @@ pub struct ViewStatus {
     pub hearsay: Option<Standings>,
     /// A write to this node's disk has been out for seconds.
     pub disk_hangs: bool,
+    /// Since its start, some standby has always lacked a table. To stop that table's home would pause all commits for long.
+    #[serde(default)]
+    pub awaits_standbys: bool,
     /// It is about to stop.
     pub retiring: bool,
     pub membership: Membership,

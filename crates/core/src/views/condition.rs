@@ -2,9 +2,9 @@
 
 use super::consensus::RaftStore;
 use super::context::ControlContext;
-use crate::types::Time;
 use crate::types::messages::Condition;
 use crate::types::planted::Bug;
+use crate::types::{Time, ViewId};
 use std::time::Duration;
 
 /// What the log says of itself.
@@ -17,6 +17,8 @@ pub(crate) struct LogCondition {
     pub lacks_epoch: bool,
     /// It has found damage, and has not caught up since.
     pub is_damaged: bool,
+    /// It has all the tables of which it is the standby in this view.
+    pub warm_in: ViewId,
     /// For each kind of operation on the disk, when the one that is under way began: a write, a read, a flush for others.
     pub busy_since: [Option<Time>; 3],
 }

@@ -26,7 +26,7 @@ impl Hearsay {
 
     /// `None` if it is old, or from another leader.
     pub fn standings(&self, leader: NodeId, now: Time) -> Option<Standings> {
-        let Unsound { down, behind } = &*self.unsound;
+        let Unsound { down, behind, .. } = &*self.unsound;
         let sound =
             self.members.iter().copied().filter(|node| !down.contains(node) && !behind.contains(node));
         (leader == self.leader && now < self.until)

@@ -262,6 +262,7 @@ impl Views {
             leaving.for_each(|member| self.control.remember(member));
             (self.view, self.live) = (newest, false);
             self.control.requests.enter(newest);
+            self.control.awaits_standbys &= view.reason != Reason::ColdStart;
             self.events.push_back(ViewEvent::Entered(Arc::new(view)));
         }
         let state = self.control.state();
@@ -291,7 +292,7 @@ impl Views {
         let may_work_again = has_changed && !self.control.joining.condition.can_work();
         let is_news = may_work_again || log.is_caught_up && !self.has_caught_up();
         self.control.joining.has_caught_up |= log.is_caught_up;
-        self.control.joining.is_damaged = log.is_damaged;
+        (self.control.joining.is_damaged, self.control.joining.warm_in) = (log.is_damaged, log.warm_in);
         if is_news {
             self.quiet_until = Time(0);
         }
@@ -407,6 +408,7 @@ impl Views {
             sound: self.control.sound(),
             hearsay: self.control.hearsay(self.me, now),
             disk_hangs: self.control.disk_hangs(),
+            awaits_standbys: self.control.awaits_standbys,
             retiring: self.control.joining.retiring,
             membership: self.control.joining.settled.membership(self.control.state(), live && is_spread),
             growth: self.control.state().growth.clone(),

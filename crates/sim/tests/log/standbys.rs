@@ -123,3 +123,34 @@ fn no_commit_waits_behind_a_whole_table_on_its_way_to_a_standby() {
         assert!(took < 20 * round_trip, "a commit took {took:?}, and a table needs over 100 round trips");
     }
 }
+
+/// Each node is stopped as soon as the one before would answer `/ready`.
+#[test]
+fn a_rolling_restart_that_waits_for_each_node_rebuilds_no_shard() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.window_bytes = 16 << 10));
+    fill(&mut story, NodeId(0), 8000);
+    let is_ready = |story: &Story, node| {
+        let status = story.node(node).unwrap().status();
+        status.serving && status.counts() && !status.views.awaits_standbys
+    };
+    for node in story.nodes().into_iter().cycle().take(6) {
+        story.command(node, Command::StepDown);
+        story.run_until("it has handed over", |story| {
+            !story.view().needs(node)
+                && story.leader().is_some_and(|it| it != node && story.serves_newest(it))
+        });
+        story.restart(node);
+        story.run_until("it is ready", |story| {
+            assert!(
+                story
+                    .nodes()
+                    .into_iter()
+                    .all(|it| it == node || !story.node(it).unwrap().status().views.awaits_standbys)
+            );
+            is_ready(story, node)
+        });
+        assert!(story.nodes().into_iter().all(|it| !super::status(&story, it).copying));
+    }
+    assert_eq!(story.reached(Rare::ShardRebuiltFromFragments), 0);
+    expect_filled(&mut story, 400);
+}

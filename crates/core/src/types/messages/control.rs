@@ -147,12 +147,14 @@ pub(crate) struct Heartbeat {
     pub unsound: Option<Arc<Unsound>>,
 }
 
-/// Those whom the leader does not count on. Followers pass this on to observers, and do not act on it.
+/// Those whom the leader does not count on. Followers pass this on to observers, and the protocol does not act on it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Unsound {
     pub down: BTreeSet<NodeId>,
     /// The others that have not said that they count toward the majority.
     pub behind: BTreeSet<NodeId>,
+    /// Whether the view is live, and every standby that is not down has its tables.
+    pub standbys_are_warm: bool,
 }
 
 /// "I am still here", for when the link between the two is stalled. The follower sends it back the same way.
@@ -205,6 +207,8 @@ pub(crate) struct Ack {
     pub waits_in_vain: bool,
     /// Only its reads hang, so it can still store the epochs of a view that it is in.
     pub only_reads_hang: bool,
+    /// It has all the tables of which it is the standby in this view.
+    pub warm_in: ViewId,
 }
 
 /// What the leader cannot see of a node's speed.

@@ -43,6 +43,10 @@ impl Control {
                 self.remember(&heartbeat.leader);
                 self.absences.hear_heartbeat(cx.node.now, sender, Time(heartbeat.outside_us));
                 self.hearsay = Hearsay::of(cx, &heartbeat, self.state()).or(self.hearsay.take());
+                // What the leader knows of this node may be from its last process.
+                let are_warm = heartbeat.unsound.as_ref().is_some_and(|it| it.standbys_are_warm);
+                let is_warm = self.state().placement().is_some_and(|it| it.id == self.joining.warm_in);
+                self.awaits_standbys &= !(are_warm && is_warm);
                 let at = heartbeat.at;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
                 if self.joining.has_joined() && self.joining.log().end() >= at {

@@ -65,6 +65,8 @@ pub(super) struct Control {
     /// Until then the leader's word holds, that too few members work.
     too_few_work_until: Time,
     hearsay: Option<Hearsay>,
+    /// Not after a cold start, when nobody else could take its clients.
+    pub awaits_standbys: bool,
     pub loading: Loading,
     pub missed_by: Vec<NodeId>,
     pub absences: Absences,
@@ -98,6 +100,7 @@ impl Control {
             has_working_majority: false,
             too_few_work_until: Time(0),
             hearsay: None,
+            awaits_standbys: true,
             loading: Loading::default(),
             missed_by: Vec::new(),
             absences: Absences::default(),
@@ -250,6 +253,11 @@ impl Control {
             (None, _) => cx.now + cx.timeouts.slow_heartbeat,
         };
         self.pump(cx, store);
+        if let Some((_, leader)) = &mut self.leader {
+            leader.note_warm(cx.node.me, self.joining.warm_in);
+            self.awaits_standbys =
+                self.awaits_standbys && !leader.standbys_are_warm(&self.joining.log().state);
+        }
         if self.state().is_live() {
             self.loading.note_live_view();
         }

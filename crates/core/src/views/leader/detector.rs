@@ -13,13 +13,14 @@
 
 use super::heartbeat::send_heartbeat;
 use super::lag::{Lag, SUSPICION};
+use super::standings::unsound;
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
     ClusterState, Condition, ControlMessage, IndirectHeartbeat, Load, SuccessionRank, Unsound, VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Incarnation, NodeId, Time};
+use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::breaks::Breaks;
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
@@ -78,6 +79,7 @@ pub(super) struct Peer {
     pub prefers_roles: bool,
     pub waits_in_vain: bool,
     pub only_reads_hang: bool,
+    pub warm_in: ViewId,
     /// As its last answer said. A request to join does not say.
     pub condition: Option<Condition>,
 }
@@ -396,7 +398,7 @@ impl FailureDetector {
         if cx.now >= self.next_slow_heartbeat {
             self.next_slow_heartbeat = cx.now + cx.timeouts.slow_heartbeat;
             self.rank(cx.node.me, group.state());
-            let unsound = unsound(&self.peers);
+            let unsound = unsound(&self.peers, group.state());
             for (&node, peer) in &mut self.peers {
                 ask(cx, group, node, peer, unsound.clone());
             }
@@ -478,16 +480,6 @@ fn ask(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer, un
         peer.link_asked.get_or_insert(cx.now);
         send_heartbeat(cx, group, node, peer.rank, unsound);
     }
-}
-
-/// `None` while a new leader has yet to hear from most, and so knows nothing worth telling.
-fn unsound(peers: &BTreeMap<NodeId, Peer>) -> Option<Arc<Unsound>> {
-    let those = |is: fn(&Peer) -> bool| peers.iter().filter(move |(_, peer)| is(peer)).map(|(&node, _)| node);
-    (2 * those(|peer| peer.identity.is_none() && !peer.is_down()).count() < peers.len()).then(|| {
-        let is_down = |peer: &Peer| peer.is_down() || peer.has_hung_disk();
-        let is_behind = |peer: &Peer| !(peer.is_down() || peer.is_up() && peer.is_caught_up());
-        Arc::new(Unsound { down: those(is_down).collect(), behind: those(is_behind).collect() })
-    })
 }
 
 /// A sort key that puts the middle of `0..count` first, then the quarters, and so on, with 0 last.

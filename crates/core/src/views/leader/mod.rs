@@ -16,6 +16,7 @@ mod next_members;
 mod routes;
 mod sick_nodes;
 mod slow_holders;
+mod standings;
 mod succession;
 mod view_changer;
 
@@ -181,7 +182,7 @@ impl Leader {
         self.news |= self.detector.hear_answer(cx, from, (sender, ack.voter_id), standing, ack.condition);
         let Some(peer) = self.detector.peers.get_mut(&from) else { return };
         (peer.prefers_roles, peer.waits_in_vain) = (ack.prefers_roles, ack.waits_in_vain);
-        peer.only_reads_hang = ack.only_reads_hang;
+        (peer.only_reads_hang, peer.warm_in) = (ack.only_reads_hang, ack.warm_in);
         if let Some(sent) = ack.heartbeat_sent_us {
             self.detector.note_speed(cx, from, Time(sent), ack.load);
         }
@@ -203,6 +204,14 @@ impl Leader {
 
     pub fn note_news(&mut self) {
         self.news = true;
+    }
+
+    pub fn note_warm(&mut self, me: NodeId, view: ViewId) {
+        self.detector.peers.entry(me).and_modify(|me| me.warm_in = view);
+    }
+
+    pub fn standbys_are_warm(&self, state: &ClusterState) -> bool {
+        standings::standbys_are_warm(&self.detector.peers, state)
     }
 
     pub fn down(&self) -> Vec<NodeId> {

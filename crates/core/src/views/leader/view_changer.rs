@@ -10,6 +10,7 @@ use super::holders::{holders, needed};
 use super::majority::count_quick;
 use super::next_members::{is_admitted, needs_a_hung_disk, wanted_members};
 use super::slow_holders::{self, SlowHolders};
+use super::standings::standbys_are_warm;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint};
@@ -238,13 +239,14 @@ impl ViewChanger {
         let better = self.draft(cx, state, state.view_members(), detector, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
             better.improves_on(current, state.view_members(), &self.slow_holders.preferred(cx.now, detector))
-                || current.lopsided && self.is_warm(cx.now, cx.timeouts)
+                || current.lopsided && self.is_warm(cx, state, detector)
         });
         self.improvable_since = improvable.then(|| self.improvable_since.unwrap_or(cx.now));
     }
 
-    fn is_warm(&self, now: Time, timeouts: Timeouts) -> bool {
-        self.live_since.is_some_and(|since| now - since >= WARM_UP * timeouts.calm)
+    fn is_warm(&self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
+        self.live_since.is_some_and(|since| cx.now - since >= WARM_UP * cx.timeouts.calm)
+            && standbys_are_warm(&detector.peers, state)
     }
 
     fn reason(
@@ -488,7 +490,7 @@ impl ViewChanger {
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
             ample_slack: settings.ample_slack,
-            rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
+            rebalance: reason == Reason::Improvement && self.is_warm(cx, state, detector),
             written_off: &state.written_off,
             reason: if self.connectivity.has_dead_links() { Reason::DeadLinks } else { reason },
         }))

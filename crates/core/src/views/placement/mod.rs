@@ -40,7 +40,7 @@ pub(super) struct PlacementInput<'a> {
     pub widest_rtt: Duration,
     pub max_k: Option<usize>,
     pub ample_slack: Option<usize>,
-    /// The last view has lasted long enough for its standbys to be warm, so shards may move to even the load.
+    /// The last view has lasted a while, and its standbys are warm, so shards may move to even the load.
     pub rebalance: bool,
     pub written_off: &'a BTreeSet<NodeId>,
     pub reason: Reason,

@@ -341,8 +341,13 @@ impl Cluster {
             match event {
                 ViewEvent::Entered(view) => process.enter(view),
                 // There is no data here, so a live view is all that it takes.
-                ViewEvent::Live(_) => {
-                    process.views.note_log(LogCondition { is_caught_up: true, ..LogCondition::default() });
+                ViewEvent::Live(point) => {
+                    let warm_in = point.history.tag().view;
+                    process.views.note_log(LogCondition {
+                        is_caught_up: true,
+                        warm_in,
+                        ..LogCondition::default()
+                    });
                 }
             }
         };

@@ -72,7 +72,7 @@ impl Diagnosis {
         let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
         let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
-        let recoding = is_recoding(poll, nodes);
+        let (recoding, copying) = (is_recoding(poll, nodes), cold_standbys(poll, nodes).filter(|_| serving));
         let (disks, stores) = (Disks::of(poll, nodes, serving), Stores::of(poll, config, nodes));
 
         let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
@@ -87,6 +87,7 @@ impl Diagnosis {
         problems.extend(growth::stored_word(poll));
         problems.extend(growth::kept_from_eviction(poll, config, nodes));
         problems.extend(recoding.then(unfinished_change));
+        problems.extend(copying.clone());
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));
         problems.extend(fragile_site(nodes, can_lose));
@@ -94,7 +95,7 @@ impl Diagnosis {
         let (health, summary) = match serving {
             true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
             true => {
-                let (health, summary) = counts.describe_service(can_lose);
+                let (health, summary) = counts.describe_service(can_lose, copying.is_some());
                 (health, stores.margin(can_lose).into_iter().fold(summary, |first, next| first + " " + &next))
             }
             false if poll.reports.is_empty() => (Health::Unavailable, "Not serving: no node answers.".into()),
@@ -131,12 +132,16 @@ impl MemberCounts {
         self.members - self.members.saturating_sub(1) / 2
     }
 
-    fn describe_service(&self, can_lose: usize) -> (Health, String) {
+    fn describe_service(&self, can_lose: usize, is_copying: bool) -> (Health, String) {
         let MemberCounts { members, up, .. } = *self;
         let margin = |noun| match can_lose {
             0 => "The next failure will stop it.".to_owned(),
             _ => format!("It can lose {} and carry on.", count(can_lose, noun)),
         };
+        if up == members && is_copying {
+            let summary = format!("Serving: all {members} nodes are up, but a standby is not ready.");
+            return (Health::Degraded, format!("{summary} {}", margin("node")));
+        }
         if up == members {
             let all =
                 if members == 1 { "its one node is".into() } else { format!("all {members} nodes are") };
@@ -173,6 +178,18 @@ fn hinges_on_hung_disks(poll: &ClusterPoll, nodes: &[NodeStatus], counts: &Membe
 fn is_recoding(poll: &ClusterPoll, nodes: &[NodeStatus]) -> bool {
     let running = nodes.iter().filter(|node| node.member && node.state != State::Down);
     running.filter_map(|node| poll.reports.get(&node.id)).any(|it| !it.status.log.earlier_members.is_empty())
+}
+
+fn cold_standbys(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Problem> {
+    let is_up = |id: &NodeId| nodes.iter().any(|node| node.id == *id && node.state == State::Up);
+    let copying = poll.in_newest_view().filter(|report| report.status.log.copying);
+    let ids = Vec::from_iter(copying.map(|report| report.status.id).filter(is_up));
+    (!ids.is_empty()).then(|| Problem {
+        what: format!("Still copying a home's data, as its standby: {}.", words::nodes(ids)),
+        advice: Some(
+            "This ends by itself. Until it does, stopping that home would pause all commits for long.".into(),
+        ),
+    })
 }
 
 fn unfinished_change() -> Problem {

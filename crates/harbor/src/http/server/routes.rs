@@ -63,13 +63,15 @@ impl Endpoint {
         Ok(plain(StatusCode::OK, "alive"))
     }
 
-    /// It runs transactions, and counts toward the majority: the next node of a rolling restart may go.
+    /// It runs transactions, and counts toward the majority. And since its start all standbys have been warm, if only once:
+    /// the next node of a rolling restart may go. A later copy must not take every node out of its load balancer.
     async fn readiness(&self) -> Result<Response> {
         self.health().await?;
         let status = with_node(&self.harbor, |harbor| harbor.internal().status()).await?;
         ensure!(status.serving, "not serving");
         ensure!(!status.views.disk_hangs, "its disk does not answer");
         ensure!(status.counts(), "catching up");
+        ensure!(!status.views.awaits_standbys, "a standby is still copying a home's data");
         ensure!(!status.views.retiring, "stopping");
         let unfinished = with_node(&self.harbor, |harbor| harbor.internal().restore_is_unfinished()).await?;
         ensure!(!unfinished.context("starting")?, "a restore has not ended");
