@@ -83,15 +83,18 @@ def step(name: str) -> int:
     if name == "wipe":
         shutil.rmtree(f"{folder}/node-{victim['id']}")
     before, began, waits[:] = [io(node["pid"], "write") for node in others], now(), [0.0]
-    harbor("cluster", "start", "--node", str(victim["id"]))
-    until(lambda: serves(victim))
-    served = now() - began
+    threading.Thread(target=harbor, args=("cluster", "start", "--node", str(victim["id"]))).start()
+    until(lambda: nodes()[victim["id"]]["pid"] is not None)
+    pid, reads = nodes()[victim["id"]]["pid"], []
+    first_write = threading.Thread(target=until, args=(lambda: serves(victim),))
+    first_write.start()
+    until(lambda: reads.append((now() - began, io(pid, "read"))) or not first_write.is_alive())
+    served, has_read = now() - began, next(at for at, read in reads if read >= 0.99 * reads[-1][1])
     until(lambda: all(node["state"] == "up" for node in nodes()))
     time.sleep(1)
     done.set(), writer.join()
     written = max(io(node["pid"], "write") - old for node, old in zip(others, before))
-    pid = nodes()[victim["id"]]["pid"]
-    print(f"{name}: serves after {served:.2f} s, having read {io(pid, 'read') / 1e6:.0f} MB and written {io(pid, 'write') / 1e6:.0f}."
+    print(f"{name}: serves after {served:.2f} s, having read {io(pid, 'read') / 1e6:.0f} MB by {has_read:.2f} s, and written {io(pid, 'write') / 1e6:.0f}."
           f" Another node wrote {written / 1e6:.1f} MB at most, and a write there took {max(waits):.2f} s at most.", flush=True)
     until(is_settled)
     return int(victim["id"])
