@@ -44,6 +44,19 @@ The first process under a node's id has forgotten nothing, and votes from its ad
 - If more than f members are down or behind, no leader is elected until enough have caught up. In an odd cluster no recovery could have ended then anyway.
   In an even one of six or more it could, if they were exactly half, and two or more were down. That cluster now waits for them, or for a write-off.
 
+## The next step of a rolling restart
+A node that has caught up may still be too early to go on from. When a home stops, its standby takes over, and a new standby copies the table. If the new home is stopped before that has ended, all commits wait for a rebuild: 6 to 7 s at four million keys.
+
+Each answer to a heartbeat now says in which view the node has all its standby's tables, and the leader tells everybody whether all have. The leader also moves a shard to even the load only then, where it went by the clock.
+
+| For `/ready` | |
+|---|---|
+| Only the standby is not ready | The operator asks the node that was restarted, and the standby is usually another |
+| No node is ready while any standby copies | Load balancers route by it, so each failover would take out all nodes |
+| **A process is ready once all standbys have been warm, at any time since its start** | Not after a cold start, when no other node could take the clients. A standby that is down is not waited for |
+
+`harbor status` says "degraded" for as long as any standby copies. A change of view between the signal and the next stop can still make a cold standby.
+
 ## How we know
 `crates/core/tests/model/elections.rs` has every state of one to six members that stop, restart, lose disks, elect and catch up. No early vote is counted. A cluster mends if all run, or if a majority is sound.
 It finds the wait of six members, and no other. With no leave for a cold start, with one early vote fewer, or if copies do not count, it finds a cluster that never serves again.
