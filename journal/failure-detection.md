@@ -1,7 +1,7 @@
 # Noticing failures, and assigning the next view
 
 **Decision.** The Raft leader sends heartbeats to the role holders and its own likely successors every 50 ms, and to the rest every 500 ms. A role holder that is silent for 400 ms loses its role.
-At the first doubt the leader asks everybody, so that one view change covers all who are gone. The code is `views/leader/detector.rs` and `views/placement/`.
+At the first doubt the leader asks everybody, so that one view change covers all who are gone. The code is `views/leader/detector/mod.rs` and `views/placement/`.
 
 ## The problem
 A role holder that stops must be replaced within about half a second. But 600 idle processes must use under one core, at 40 µs a

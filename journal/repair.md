@@ -19,7 +19,7 @@ With 696 MiB on three nodes, a member that was dead for half a second served aft
 | Then it forgets that its disk was ever found empty | The log is no longer trimmed past that time. Any later damage would count as an emptied disk, of which a recovery allows fewer |
 | Slices in a store that is missing or old do not count, though they may be readable | The bookmark goes when the member has caught up, and the next start would not find them |
 | Beyond one segment's worth, repairs get segments of their own | One new record keeps a whole segment, so the disk would need twice the log until all of it was trimmed |
-| It gives up if its disk is nearly full, or three rounds in a row bring nothing | The homes' memory may have the only copy left, as on a single node |
+| It gives up if its disk is nearly full, or three hauls in a row bring nothing | The homes' memory may have the only copy left, as on a single node |
 
 A repaired batch is not acknowledged. A member in a store repairs into its own files.
 

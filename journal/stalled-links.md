@@ -4,7 +4,7 @@
 
 - **Reroutes.** A role holder that misses a busy peer for the longest epoch interval and 10 ms asks it, by way of a third node, for copies of its packets (`link/reroutes.rs`).
   On 24 machines that took the main job's p99 from a median of 1.5 s to 0.3 s in a bad hour.
-- **Indirect heartbeats.** When a node has been silent for a quarter of its timeout, the leader asks it by way of other nodes. An answer by any way counts, for up to 1.6 s (`views/leader/detector.rs`).
+- **Indirect heartbeats.** When a node has been silent for a quarter of its timeout, the leader asks it by way of other nodes. An answer by any way counts, for up to 1.6 s (`views/leader/detector/mod.rs`).
 
 A machine whose links all stall still stops everybody.
 

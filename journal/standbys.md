@@ -2,7 +2,7 @@
 
 **Decision.** A view *needs* its hubs, sites and root (`View::needs`), and ends only for those: 28 nodes of the main job's 600, where it was 52. A standby that misses
 something asks its home to begin again, within the view. It never shares its home's rack if there is another. And a node whose port refuses a second dial is dead at once.
-The code is `crates/core/src/log/standby.rs` and `views/leader/detector.rs`; the stories are in `crates/sim/tests/log/standbys.rs`.
+The code is `crates/core/src/log/standby.rs` and `views/leader/detector/mod.rs`; the stories are in `crates/sim/tests/log/standbys.rs`.
 
 ## The problem
 Nothing ever waited for a standby, yet its death stopped everybody, since one list of role holders served for everything. And a killed hub cost 300 ms at any timeout.

@@ -10,7 +10,7 @@
 The new view needs several writes, one after another, which outlasts the clients' 8 s.
 Two more rules had the same flaw. A slow holder was judged by the age of its write against the others' at that instant, and the leader's own disk counted as quick. And a hub asked for a view once an epoch had taken 4 s.
 
-**Fix.** The leader compares disks (`views/leader/detector.rs`). One counts as slow for 12 s after a write of its has been out for 1.2 s, to the log or to Raft's files. While most are slow, none counts as late, and one that says that it hangs keeps its standing for another 2.4 s.
+**Fix.** The leader compares disks (`views/leader/detector/mod.rs`). One counts as slow for 12 s after a write of its has been out for 1.2 s, to the log or to Raft's files. While most are slow, none counts as late, and one that says that it hangs keeps its standing for another 2.4 s.
 A hub waits for an epoch for at least three times as long as its own last write took. A node still says truly that its disk hangs, and none says that it serves while most do. Who may vote or count is unchanged.
 
 **Test.** In `crates/sim/tests/health.rs`, these failed without the fix: `disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction`, `very_slow_disks_end_no_view_whether_they_take_turns_at_hanging_or_hang_together`,

@@ -6,7 +6,7 @@
 
 **How it showed.** At first a slow disk did so too, which is mended. In the simulator, a hub's disk took 400 ms more for each operation, and it wrote 4 MB four times a second. It still had its roles after 8 s. With one such write it handed over. A hub that seldom runs keeps them too. Only time is lost.
 
-**Cause.** Bulk work excused any lateness of the disk. It still excuses any of the node's that is not steady (`views/leader/detector.rs`).
+**Cause.** Bulk work excused any lateness of the disk. It still excuses any of the node's that is not steady (`views/leader/detector/mod.rs`).
 
 **Fix, for the disk.** Every member stores as much of a large write, so their disks can still be compared. Only a long poll makes the writer's seem slower, and that delays its answers too.
 So bulk work now excuses a disk by twice the node's slowest recent answer, and no more.

@@ -349,7 +349,7 @@ fn a_member_that_is_cut_from_the_leader_alone_gets_another() {
     }
 }
 
-/// The order of succession is that of `views/leader/detector.rs`.
+/// The order of succession is that of `views/leader/detector/mod.rs`.
 #[test]
 fn a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed() {
     const NODES: usize = 300;

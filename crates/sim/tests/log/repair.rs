@@ -220,7 +220,7 @@ fn a_member_in_a_store_whose_directory_is_emptied_is_repaired_from_packs() {
 #[test]
 fn epochs_from_before_a_change_of_members_are_repaired_in_their_own_code() {
     let mut story = filled(8, |_| {});
-    // An epoch of the checkpoint then takes as long as several rounds of the repair.
+    // An epoch of the checkpoint then takes as long as several hauls of the repair.
     let node = idlers(&story)[1];
     let slow = Vec::from_iter(story.nodes().into_iter().filter(|&other| other != node));
     slow.iter().for_each(|&other| story.set_disk_trouble(other, Some(DiskTrouble::SlowSegments(ms(20)))));

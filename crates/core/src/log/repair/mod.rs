@@ -1,13 +1,13 @@
 //! Repair: a member makes its own fragments of the epochs that it lacks. See `journal/repair.md`.
 //!
-//! It asks k other members, its *donors*, for theirs, a *round* of epochs at a time. It decodes them, checks the seals,
+//! It asks k other members, its *donors*, for theirs, a *haul* of epochs at a time. It decodes them, checks the seals,
 //! and stores its own fragments under the original tag. Nobody else writes anything, and no hub handles the bytes.
 //!
 //! Invariant: only durable epochs are repaired. So they count toward no quorum, and a disk that shows an epoch has
 //! still had all earlier ones that were not durable: see `reports.rs::check_end`.
 
 mod donor;
-mod round;
+mod haul;
 
 pub(super) use donor::Donor;
 
@@ -18,12 +18,12 @@ use crate::types::messages::Wanted;
 use crate::types::recovery_point::{RecoveryPoint, Span, ViewSpan, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Rare, Time};
-use round::{Round, RoundEnd};
+use haul::{Haul, HaulEnd};
 use serde_bytes::ByteBuf;
 
-const EPOCHS_IN_ROUND: u64 = 1024;
-/// After so many rounds in a row that bring nothing, only a checkpoint is left.
-const FAILED_ROUNDS: u32 = 3;
+const EPOCHS_IN_HAUL: u64 = 1024;
+/// After so many hauls in a row that bring nothing, only a checkpoint is left.
+const FAILED_HAULS: u32 = 3;
 
 /// It lasts until the member next says hello.
 #[derive(Default)]
@@ -40,7 +40,7 @@ pub(super) struct Repairer {
     donors: Vec<NodeId>,
     /// It has dealt with the epochs before this one.
     next: Epoch,
-    round: Option<Round>,
+    haul: Option<Haul>,
     failures: u32,
     resume_at: Time,
 }
@@ -49,7 +49,7 @@ impl Repair {
     pub fn begin(&mut self, cx: &mut Context, view: &View) {
         if let Repair::Idle = self {
             let donors = donors(cx, view);
-            let repairer = Repairer { donors, next: Epoch(0), round: None, failures: 0, resume_at: cx.now };
+            let repairer = Repairer { donors, next: Epoch(0), haul: None, failures: 0, resume_at: cx.now };
             *self = Repair::Running(Box::new(repairer));
         }
     }
@@ -60,7 +60,7 @@ impl Repair {
 
     pub fn take_answer(&mut self, cx: &Context, donor: NodeId, wanted: &Wanted, mut batches: Vec<ByteBuf>) {
         if let Repair::Running(repairer) = self {
-            repairer.round.iter_mut().for_each(|round| round.take_answer(cx, donor, wanted, &mut batches));
+            repairer.haul.iter_mut().for_each(|haul| haul.take_answer(cx, donor, wanted, &mut batches));
         }
     }
 
@@ -98,22 +98,22 @@ impl Repairer {
         let progress = store.progress();
         let log_start = progress.log_start.max(point.history.log_start);
         // Its donors have trimmed that epoch, or it has come some other way.
-        self.round.take_if(|round| !(log_start..=last).contains(&round.first()));
+        self.haul.take_if(|haul| !(log_start..=last).contains(&haul.first()));
         loop {
-            if let Some(round) = &mut self.round {
-                match round.go_on(cx, store, point) {
-                    RoundEnd::NotBefore(wake) => return Ok(wake),
-                    RoundEnd::Reached(next) => (self.next, self.failures) = (next, 0),
+            if let Some(haul) = &mut self.haul {
+                match haul.go_on(cx, store, point) {
+                    HaulEnd::NotBefore(wake) => return Ok(wake),
+                    HaulEnd::Reached(next) => (self.next, self.failures) = (next, 0),
                     // The donors may know of a trim that this member has yet to hear of.
-                    RoundEnd::Failed => {
+                    HaulEnd::Failed => {
                         self.failures += 1;
                         self.resume_at = cx.now + cx.settings.timing.probe_period() / 2;
                     }
                 }
-                self.donors.sort_by_key(|&donor| round.rank(donor));
-                self.round = None;
+                self.donors.sort_by_key(|&donor| haul.rank(donor));
+                self.haul = None;
             }
-            if cx.now < self.resume_at && self.failures < FAILED_ROUNDS {
+            if cx.now < self.resume_at && self.failures < FAILED_HAULS {
                 return Ok(self.resume_at);
             }
             if store.unwritten_repairs() > cx.settings.limits.segment_bytes {
@@ -132,12 +132,11 @@ impl Repairer {
             };
             let is_coded_for = |&donor: &NodeId| point.place_of(donor, gaps[0].first).is_some();
             let donors = Vec::from_iter(self.donors.iter().copied().filter(is_coded_for));
-            if self.failures >= FAILED_ROUNDS || donors.len() < view_span.k || !has_room(cx, store) {
+            if self.failures >= FAILED_HAULS || donors.len() < view_span.k || !has_room(cx, store) {
                 return Err(Repair::Failed);
             }
             let bytes = cx.settings.limits.segment_bytes / view_span.k as u64;
-            self.round =
-                Some(Round::new(cx, Wanted { tag: view_span.tag, gaps, bytes }, view_span.k, donors));
+            self.haul = Some(Haul::new(cx, Wanted { tag: view_span.tag, gaps, bytes }, view_span.k, donors));
         }
     }
 }
@@ -148,7 +147,7 @@ pub(super) fn count_lacking(store: &FragmentStore, point: &RecoveryPoint, me: No
     gaps.map(|gap| gap.last.0 - gap.first.0 + 1).sum()
 }
 
-/// Enough for one round, and all of one view span.
+/// Enough for one haul, and all of one view span.
 fn first_gaps(
     store: &FragmentStore,
     point: &RecoveryPoint,
@@ -156,7 +155,7 @@ fn first_gaps(
     epochs: Span,
 ) -> Option<(ViewSpan, Vec<Span>)> {
     own_spans(point, me, epochs).find_map(|(view_span, span)| {
-        let mut left = EPOCHS_IN_ROUND;
+        let mut left = EPOCHS_IN_HAUL;
         let gaps = Vec::from_iter(store.gaps(view_span.tag, span).map_while(|gap| {
             let last = gap.last.min(Epoch(gap.first.0 + left.checked_sub(1)?));
             left -= last.0 - gap.first.0 + 1;

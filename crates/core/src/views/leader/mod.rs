@@ -16,7 +16,6 @@ mod next_members;
 mod routes;
 mod sick_nodes;
 mod slow_holders;
-mod standings;
 mod succession;
 mod view_changer;
 
@@ -211,7 +210,7 @@ impl Leader {
     }
 
     pub fn standbys_are_warm(&self, state: &ClusterState) -> bool {
-        standings::standbys_are_warm(&self.detector.peers, state)
+        detector::standbys_are_warm(&self.detector.peers, state)
     }
 
     pub fn down(&self) -> Vec<NodeId> {

@@ -4,13 +4,12 @@
 //! leader takes a *poll* of everybody, and by the time the doubt is certain it knows who is left.
 
 use super::connectivity::ConnectivityMatrix;
-use super::detector::{FailureDetector, Peer, Standing};
+use super::detector::{FailureDetector, Peer, Standing, standbys_are_warm};
 use super::fallback::Fallback;
 use super::holders::{holders, needed};
 use super::majority::count_quick;
 use super::next_members::{is_admitted, needs_a_hung_disk, wanted_members};
 use super::slow_holders::{self, SlowHolders};
-use super::standings::standbys_are_warm;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint};

@@ -1,4 +1,4 @@
-//! One round of a repair: ask donors until k have given the first wanted epoch, and store as many epochs as k have given.
+//! One haul of a repair: ask donors until k have given the first wanted epoch, and store as many epochs as k have given.
 //!
 //! No question is ever taken back. A donor that is slow only makes the member ask more of them.
 
@@ -16,7 +16,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub(super) struct Round {
+pub(super) struct Haul {
     wanted: Wanted,
     k: usize,
     /// How many answers it waits for: more than k once some have not added up.
@@ -35,16 +35,16 @@ pub(super) struct Round {
     coder: Coder,
 }
 
-pub(super) enum RoundEnd {
+pub(super) enum HaulEnd {
     NotBefore(Time),
     /// The store has been given all wanted epochs before this one.
     Reached(Epoch),
     Failed,
 }
 
-impl Round {
-    pub fn new(cx: &Context, wanted: Wanted, k: usize, donors: Vec<NodeId>) -> Round {
-        Round {
+impl Haul {
+    pub fn new(cx: &Context, wanted: Wanted, k: usize, donors: Vec<NodeId>) -> Haul {
+        Haul {
             wanted,
             k,
             needed: k,
@@ -63,7 +63,7 @@ impl Round {
         self.wanted.gaps[0].first
     }
 
-    /// For the next round: those who have given come first, and those who have failed to come last.
+    /// For the next haul: those who have given come first, and those who have failed to come last.
     pub fn rank(&self, donor: NodeId) -> u8 {
         match self.answers.iter().any(|(giver, _)| *giver == donor) {
             true => 0,
@@ -83,13 +83,13 @@ impl Round {
         }
     }
 
-    pub fn go_on(&mut self, cx: &mut Context, store: &mut FragmentStore, point: &RecoveryPoint) -> RoundEnd {
+    pub fn go_on(&mut self, cx: &mut Context, store: &mut FragmentStore, point: &RecoveryPoint) -> HaulEnd {
         while let Some((_, shortest)) = self.answers.get(self.needed - 1) {
             let mut rest = self.wanted.epochs().take(shortest.len()).skip(self.done).peekable();
             let Some(&first) = rest.peek() else { break };
             let count = rest.zip(first.0..).take_while(|(epoch, next)| epoch.0 == *next).count();
             if !cx.may_copy() {
-                return RoundEnd::NotBefore(Time::NEVER);
+                return HaulEnd::NotBefore(Time::NEVER);
             }
             let Some(epochs) = self.decode(cx, point, first, count) else {
                 self.needed = self.answers.len().max(self.needed) + 1;
@@ -105,7 +105,7 @@ impl Round {
             self.done += count;
         }
         match self.done.checked_sub(1).and_then(|last| self.wanted.epochs().nth(last)) {
-            Some(last) => RoundEnd::Reached(last.next()),
+            Some(last) => HaulEnd::Reached(last.next()),
             None => self.ask(cx),
         }
     }
@@ -162,7 +162,7 @@ impl Round {
         batch
     }
 
-    fn ask(&mut self, cx: &mut Context) -> RoundEnd {
+    fn ask(&mut self, cx: &mut Context) -> HaulEnd {
         let heard_at =
             self.awaited.iter().map(|&donor| cx.outbox.busy_at(donor)).fold(self.moved_at, Time::max);
         // Any other traffic may keep a link busy for ever.
@@ -180,7 +180,7 @@ impl Round {
         let times = if self.overdue < self.awaited.len() { 1 } else { 8 };
         let until = waits_since.max(self.moved_at) + patience(cx) * times;
         let may_succeed = self.answers.len() + self.awaited.len() >= self.needed;
-        if may_succeed && cx.now < until { RoundEnd::NotBefore(until) } else { RoundEnd::Failed }
+        if may_succeed && cx.now < until { HaulEnd::NotBefore(until) } else { HaulEnd::Failed }
     }
 }
 

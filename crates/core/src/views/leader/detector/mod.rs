@@ -11,9 +11,12 @@
 //! Disks are compared too. While most are slow, a new view would take long and mend nothing, so only a disk that hangs
 //! for twice the limit is given up.
 
+mod standings;
+
+pub(super) use standings::standbys_are_warm;
+
 use super::heartbeat::send_heartbeat;
 use super::lag::{Lag, SUSPICION};
-use super::standings::unsound;
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
@@ -24,6 +27,7 @@ use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::breaks::Breaks;
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
+use standings::unsound;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;

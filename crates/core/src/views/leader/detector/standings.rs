@@ -1,6 +1,6 @@
 //! What the leader tells everybody of the members, for those who wonder whether another node may stop.
 
-use super::detector::Peer;
+use super::Peer;
 use crate::types::NodeId;
 use crate::types::messages::{ClusterState, Unsound};
 use std::collections::BTreeMap;
@@ -21,7 +21,10 @@ pub(super) fn unsound(peers: &BTreeMap<NodeId, Peer>, state: &ClusterState) -> O
 }
 
 /// A standby that is down may never be back, so nobody waits for it.
-pub(super) fn standbys_are_warm(peers: &BTreeMap<NodeId, Peer>, state: &ClusterState) -> bool {
+pub(in crate::views::leader) fn standbys_are_warm(
+    peers: &BTreeMap<NodeId, Peer>,
+    state: &ClusterState,
+) -> bool {
     state.placement().filter(|_| state.is_live()).is_some_and(|view| {
         let mut standbys = view.shards.iter().filter_map(|shard| peers.get(&shard.standby?));
         standbys.all(|peer| peer.is_down() || peer.warm_in == view.id)
