@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
 
@@ -35,6 +35,8 @@ pub struct Channels {
     /// Told when the first has come, and when the node is then in the [census](crate::census)'s list.
     has_begun: Notify,
     is_listed: Notify,
+    /// Without one, a subscriber would wait for ever.
+    pub has_relay: AtomicBool,
     /// Of all messages that any inbox holds.
     held: Arc<AtomicUsize>,
 }
@@ -121,6 +123,7 @@ impl Channels {
 
     /// It never ends. While nobody listens, it asks nothing of the cluster.
     pub async fn relay(&self, harbor: &Harbor) {
+        self.has_relay.store(true, Relaxed);
         loop {
             let start = self.audiences.lock().start;
             let Some(start) = start else {

@@ -14,6 +14,7 @@ use harbor::feed::Position;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 const NO_CHANNELS: &str = "ERR this node has no channels";
 
@@ -176,7 +177,8 @@ impl Session {
 
     async fn present(&mut self) -> Outcome<Position> {
         self.refusal.reply().map_or(Ok(()), Err)?;
-        let harbor = self.service.host.library().ok_or(NO_CHANNELS)?;
+        let harbor = self.service.host.library().filter(|_| self.service.channels.has_relay.load(Relaxed));
+        let harbor = harbor.ok_or(NO_CHANNELS)?;
         Ok(harbor.feed_position_async().await.inspect_err(|_| self.refusal.begin())?)
     }
 
