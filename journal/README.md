@@ -182,6 +182,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Tables](tables.md) | Rows with indexes, stripes, and splits that are put off |
 | [Restoring to a moment](restoring-to-a-moment.md) | A backup that follows the feed keeps writes as they are stored, so a replay knows of no kind of value |
 | [Messages](messages.md) | Publish/subscribe as notes in the feed: sent exactly if their transaction commits, with no lock and no set-up |
+| [Records](records.md) | Types as data, by which JSON is checked; exports and imports |
 | [The feed](feed.md) | Every commit under a prefix, in one order, with no object that all writers want |
 | [The Redis protocol](redis.md), [databases](databases.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |
 | [Python](python.md) | Bodies in greenlets on the node's own threads, and what the GIL costs |

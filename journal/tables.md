@@ -1,7 +1,7 @@
 # Tables: rows that keep their own indexes
 
 **Decision.** A table is a collection. Each row is a part of its own, and one B+ tree holds the order by key and every index. The root lists the indexes by the names of their fields, so the table computes them from the stored CBOR, for any language.
-An index whose values rise is kept in 32 stripes. A writer that overfills a leaf leaves the split to a transaction of its own. The protocol knows nothing of any of this. The code is in `crates/harbor/src/tree/table/`.
+An index whose values rise is kept in 32 stripes. A writer that overfills a leaf leaves the split to a transaction of its own. The protocol knows nothing of any of this. The code is in `crates/harbor/src/tree/table/`. [Rows as JSON](records.md) have an entry of their own.
 
 ## The problem
 A planner asks for "all containers of this vessel", and "this block, by departure". Each writer had to keep a `Map` by hand for that, and one that forgot left it wrong, in silence.
@@ -88,10 +88,6 @@ A row is a part, so a query may have 40,000 rows and leaves. A transaction that 
 Larger tables are read in pages with `after`, or in one state with [`snapshot_of`](../docs/feed.md).
 
 A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer. Ten keys of 125,000 took 141 ms in Python, and all took 578. The aim was a tenth, and each page still waits for an epoch.
-
-## JSON
-A Redis client gets the feed's JSON, which loses kinds: a NaN and a string look alike. So a write is read by the old value. What is unchanged stays as it was stored, and the rest must have the same fields and kinds.
-That is less than we wanted, which was to refuse all that a library could not read back. An enum's variants and an integer's width are only in the user's program. To store a type with each table would close that, and is not built. Nor are an export and an import.
 
 ## How we know
 - A model test runs writes, batches, all forms of query, a drop and a build of an index, copies and the collector against a `BTreeMap`, through stale hints, with splits that come late or never.

@@ -17,6 +17,7 @@ from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending, wait, wait_async
 from ._scan import Scan
 from ._table import Table
 from ._tx import Body, Tx
+from ._types import describe
 from ._values import Key, Object, as_object, key_bytes, key_list
 
 T = TypeVar("T")
@@ -236,10 +237,19 @@ class Harbor:
         """Adds the indexes that `table` declares and does not have yet, and blocks until they are ready.
 
         Others may write meanwhile. If it has them all, this is quick, so a program can call it at each start.
+        It also stores the table's types, by which the writes of Redis clients and imports are checked.
         If a row does not fit a new index, it raises `TableError`, and that index is dropped again. After any other
         failure, writers keep the index but no query can use it, until this is called once more.
         """
         self._node.build_indexes(table._handle)
+
+    def share_type(self, prefix: str, type: object) -> None:
+        """Says that the keys with this prefix hold this type, so that Redis clients and `harbor import` may write them
+        as JSON. They are refused whatever the type could not read. The longest prefix of a key counts.
+
+        If nothing is new, this is quick, so a program can call it at each start. A `Table` keeps its own type.
+        """
+        self._node.share_type(prefix, describe(type))
 
     def drop_index(self, table: Table[Any, Any], index: str) -> None:
         """Drops an index, if the table has one of that name, and blocks until its entries are gone."""

@@ -12,6 +12,7 @@ from ._errors import EncodingError
 from ._keys import KeyCodec
 from ._models import is_model, stored_fields
 from ._tx import Tx
+from ._types import PYDANTICS_TIMES, describe
 from ._values import Named
 
 K = TypeVar("K")
@@ -20,7 +21,6 @@ U = TypeVar("U")
 
 # As they are stored, equal values of these may differ, or sort in the wrong order.
 _UNSORTED = inspect.DecimalType, inspect.TimeDeltaType, inspect.SetType, inspect.FrozenSetType
-_PYDANTICS_TIMES = "AwareDatetime", "NaiveDatetime", "PastDatetime", "FutureDatetime"
 
 
 @dataclass(frozen=True)
@@ -107,7 +107,9 @@ class Table(Named, Generic[K, R]):
         or_unchecked: bool = False,
     ) -> None:
         super().__init__(key)
-        self._handle = _native.TableHandle(self.key, [_for_rows(it, rows) for it in indexes], rising_keys)
+        types = {"keys": describe(keys, is_key=True), "rows": describe(rows)}
+        indexes = [_for_rows(index, rows) for index in indexes]
+        self._handle = _native.TableHandle(self.key, indexes, rising_keys, types)
         self._keys: KeyCodec[K] = KeyCodec(self.key, keys)
         self._rows: Codec[R] = Codec(self.key, rows, upgrade_from, or_unchecked)
 
@@ -296,7 +298,7 @@ def _alternatives(kind: inspect.Type) -> Iterator[inspect.Type]:
     elif isinstance(kind, inspect.UnionType):
         for alternative in kind.types:
             yield from _alternatives(alternative)
-    elif isinstance(kind, inspect.CustomType) and kind.cls.__name__ in _PYDANTICS_TIMES:
+    elif isinstance(kind, inspect.CustomType) and kind.cls.__name__ in PYDANTICS_TIMES:
         yield inspect.DateTimeType()
     else:
         yield kind

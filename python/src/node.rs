@@ -8,7 +8,7 @@ use crate::fork::{ParentOnly, UsageError, refuse_in_child, watch_for_forks};
 use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::tables::TableHandle;
-use crate::values::{duration, from_python};
+use crate::values::{described, duration, from_python};
 use crate::walks::Walker;
 use harbor::internal::Mutex;
 use harbor::{Config, Error, Failure, Harbor, NodeId, Object, QueuedStderr, Result};
@@ -83,6 +83,11 @@ impl Node {
     fn drop_index(&self, py: Python, table: &TableHandle, index: String) -> PyResult<()> {
         let table = table.0.clone();
         self.on_thread(py, "harbor-index", move |harbor| harbor.drop_index(&table, &index))
+    }
+
+    fn share_type(&self, py: Python, prefix: String, of: &Bound<PyAny>) -> PyResult<()> {
+        let of = described(of)?;
+        self.on_thread(py, "harbor-types", move |harbor| harbor.share_value_type(&prefix, of))
     }
 
     fn halt(&self, py: Python) -> PyResult<()> {

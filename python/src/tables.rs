@@ -2,7 +2,7 @@
 
 use crate::collections::{at_most, count, pairs};
 use crate::requests::{Reply, Request, list, none, unknown, with};
-use crate::values::{from_python, to_key};
+use crate::values::{described, from_python, to_key};
 use ciborium::Value;
 use harbor::collections::{AnyKey, Select};
 use harbor::{Index, Table};
@@ -40,9 +40,17 @@ struct Query {
 #[pymethods]
 impl TableHandle {
     #[new]
-    fn new(key: &[u8], indexes: Vec<Declared>, rising_keys: bool) -> TableHandle {
-        let table = indexes.into_iter().map(Declared::index).fold(Table::new(key), Table::with_index);
-        TableHandle(if rising_keys { table.with_rising_keys() } else { table })
+    fn new(
+        key: &[u8],
+        indexes: Vec<Declared>,
+        rising_keys: bool,
+        types: &Bound<PyAny>,
+    ) -> PyResult<TableHandle> {
+        let table = indexes
+            .into_iter()
+            .map(Declared::index)
+            .fold(Table::new(key).with_types(described(types)?), Table::with_index);
+        Ok(TableHandle(if rising_keys { table.with_rising_keys() } else { table }))
     }
 }
 
@@ -108,9 +116,8 @@ impl Query {
     }
 
     fn select(self, table: &Rows) -> harbor::Result<Select<'_, AnyKey, Value>> {
-        let key = |value| {
-            crate::values::as_key(value).ok_or_else(|| harbor::Error::abort("that is not a row's key"))
-        };
+        let key =
+            |value| AnyKey::from_value(value).ok_or_else(|| harbor::Error::abort("that is not a row's key"));
         let mut select = match (&self.index, self.prefix) {
             (None, Some(prefix)) => table.prefix(&key(prefix)?),
             (None, None) => {

@@ -7,6 +7,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use serde::de::DeserializeOwned;
 use std::time::Duration;
 
 pyo3::import_exception!(harbor._errors, EncodingError);
@@ -99,35 +100,18 @@ fn convert<'py>(py: Python<'py>, value: &Value, is_key: bool) -> PyResult<Bound<
 }
 
 pub fn to_key(value: Value) -> PyResult<AnyKey> {
-    as_key(value).ok_or_else(|| {
+    AnyKey::from_value(value).ok_or_else(|| {
         EncodingError::new_err("a map's key is an int, float, bool, str or bytes, or a tuple of those")
     })
 }
 
-pub fn as_key(value: Value) -> Option<AnyKey> {
-    Some(match value {
-        Value::Bool(truth) => AnyKey::Bool(truth),
-        Value::Float(float) => AnyKey::Float(float),
-        Value::Bytes(bytes) => AnyKey::Bytes(bytes),
-        Value::Text(text) => AnyKey::Text(text),
-        Value::Array(fields) => AnyKey::Tuple(fields.into_iter().map(as_key).collect::<Option<_>>()?),
-        other => AnyKey::Int(other.deserialized().ok()?),
-    })
-}
-
 pub fn key_to_python(py: Python<'_>, key: AnyKey) -> PyResult<Bound<'_, PyAny>> {
-    convert(py, &from_key(key), true)
+    convert(py, &key.into_value(), true)
 }
 
-fn from_key(key: AnyKey) -> Value {
-    match key {
-        AnyKey::Bool(truth) => truth.into(),
-        AnyKey::Int(integer) => integer.into(),
-        AnyKey::Float(float) => float.into(),
-        AnyKey::Bytes(bytes) => bytes.into(),
-        AnyKey::Text(text) => text.into(),
-        AnyKey::Tuple(fields) => Value::Array(fields.into_iter().map(from_key).collect()),
-    }
+/// A description from `harbor/_types.py`.
+pub fn described<T: DeserializeOwned>(plain: &Bound<PyAny>) -> PyResult<T> {
+    from_python(plain)?.deserialized().map_err(|error| PyTypeError::new_err(error.to_string()))
 }
 
 fn foreign() -> PyErr {

@@ -1,7 +1,8 @@
-//! The Rust half of two tests, in the data directory that it is given.
+//! The Rust half of three tests, in the data directory that it is given.
 //!
 //! For `test_values.py` it checks the values that Python has stored, and stores the same under other keys. With `seats`,
-//! for `test_upgrades.py`, it is in turn an older program and a newer one.
+//! for `test_upgrades.py`, it is in turn an older program and a newer one. With `redis`, for `test_json.py`, it is given
+//! a cluster file, and serves Redis clients at the address that it prints.
 
 use harbor::{Harbor, Map, Object, Queue, Result, Tx};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -63,8 +64,22 @@ fn move_seats(tx: &mut Tx) -> Result<()> {
     tx.set(&newer, &NewerSeat { meal: Some("fish".into()), ..seat })
 }
 
+fn serve_redis(file: &str) -> Result<()> {
+    let harbor = Harbor::start(harbor::Config::load(file)?, harbor::NodeId(0))?;
+    harbor.wait_until_serving(std::time::Duration::from_secs(120))?;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").expect("a port is free");
+    let server = harbor_redis::serve_on(&harbor, listener).expect("it serves");
+    println!("{}", server.address());
+    std::io::stdin().lines().for_each(drop);
+    Ok(())
+}
+
 fn main() -> Result<()> {
-    let harbor = Harbor::open(std::env::args().nth(1).expect("a data directory"))?;
+    let path = std::env::args().nth(1).expect("a data directory");
+    if std::env::args().nth(2).as_deref() == Some("redis") {
+        return serve_redis(&path);
+    }
+    let harbor = Harbor::open(path)?;
     if std::env::args().nth(2).as_deref() == Some("seats") {
         return harbor.atomically(move_seats);
     }

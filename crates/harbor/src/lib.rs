@@ -60,6 +60,7 @@
 //   http               the port for metrics, the web page and the `harbor` command
 //   admin, internal    the handles for operators, and for Harbor's other crates
 //   backup, feed       saving, salvaging and restoring; reading the feed of changes, and messages
+//   records            values and tables as JSON, for clients that have no library
 //   api                `Harbor`, and submitting transactions
 //   runtime            the event loop and the worker threads, which drive the protocol
 //   collections        typed tables, queues and maps
@@ -92,6 +93,7 @@ pub mod internal;
 mod lines;
 mod net;
 mod os;
+mod records;
 mod runtime;
 pub mod tls;
 mod tree;

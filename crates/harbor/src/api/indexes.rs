@@ -7,6 +7,7 @@ use crate::error::Result;
 impl Harbor {
     /// Adds the indexes that `table` declares and does not have yet, and blocks until they are ready. Others may write
     /// meanwhile. If it has them all, this is quick, so a program can call it at each start.
+    /// It also stores the handle's types, by which the writes of Redis clients and imports are checked.
     ///
     /// If a row does not fit a new index, as with [`Error::Duplicate`](crate::Error::Duplicate), that index is dropped again.
     /// After any other failure, writers keep it but no query can use it, until this is called once more.

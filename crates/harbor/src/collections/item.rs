@@ -4,6 +4,8 @@ use crate::body::stack::with_room;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
 use crate::encoding::typed::{self, Storable, Upgrades};
+use crate::encoding::value_type::ValueType;
+use ciborium::Value;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// What a queue or a map can hold: whatever an [`Object`](crate::Object) can, and in the same form; or an [`Item`].
@@ -12,6 +14,8 @@ pub trait Element: Sized {
     fn to_item(&self, upgrades: &Upgrades<Self>) -> Result<Item, String>;
     #[doc(hidden)]
     fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<Self>) -> Result<Self, String>;
+    #[doc(hidden)]
+    fn value_type() -> ValueType;
 }
 
 /// A value of any type, as it is stored.
@@ -28,6 +32,17 @@ impl Item {
     pub fn decode<T: Serialize + DeserializeOwned>(&self) -> crate::Result<T> {
         with_room(|| typed::decode(self.kind, &self.bytes))
             .map_err(|problem| Key::plain("an item").encoding_error(problem))
+    }
+
+    /// The value as JSON shows it. A string is text if it can be.
+    pub(crate) fn to_value(&self) -> Value {
+        let text =
+            || String::from_utf8(self.bytes.clone()).map_or_else(|it| it.into_bytes().into(), Value::Text);
+        match self.kind {
+            Kind::String => text(),
+            Kind::Bytes => self.bytes[..].into(),
+            _ => self.decode().unwrap_or_else(|_| text()),
+        }
     }
 
     /// Its form in a [raw](super::raw) collection.
@@ -54,6 +69,10 @@ impl Element for Item {
     fn from_item(kind: Kind, bytes: &[u8], _: &Upgrades<Item>) -> Result<Item, String> {
         Ok(Item { kind, bytes: bytes.into() })
     }
+
+    fn value_type() -> ValueType {
+        ValueType::Any
+    }
 }
 
 impl<T: Storable> Element for T {
@@ -63,5 +82,9 @@ impl<T: Storable> Element for T {
 
     fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<T>) -> Result<T, String> {
         upgrades.decode(kind, bytes)
+    }
+
+    fn value_type() -> ValueType {
+        with_room(ValueType::of::<T>)
     }
 }

@@ -7,6 +7,7 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::ordered::OrderedKey;
 use crate::encoding::typed::{Storable, Upgraded, Upgrades};
+use crate::encoding::value_type::TableTypes;
 use crate::error::Result;
 use crate::tree::table::{Declared, RawTable, RowsWritten, Selection};
 use crate::tree::{Changes, Index, PartId, Parts};
@@ -60,8 +61,9 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     /// Names the table under `key`. A missing key is an empty table. A row's key may not hold a float.
     pub fn new(key: impl AsRef<[u8]>) -> Table<K, R> {
         let handle = CollectionHandle::new(key.as_ref(), Kind::Table);
-        let untyped =
-            TableHandle { handle, declared: Arc::default(), blind_writes_use_tree: Arc::new(true.into()) };
+        let describe = || TableTypes { keys: K::key_type(), rows: R::value_type() };
+        let declared = Arc::new(Declared { describe: Some(describe), ..Declared::default() });
+        let untyped = TableHandle { handle, declared, blind_writes_use_tree: Arc::new(true.into()) };
         Table { untyped, upgrades: Upgrades::NONE, of: PhantomData }
     }
 
@@ -79,6 +81,14 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     #[must_use]
     pub fn with_rising_keys(mut self) -> Self {
         Arc::make_mut(&mut self.untyped.declared).keys_rise = true;
+        self
+    }
+
+    /// For a language whose types are not `K` and `R`.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_types(mut self, types: TableTypes) -> Self {
+        Arc::make_mut(&mut self.untyped.declared).types = types.into();
         self
     }
 

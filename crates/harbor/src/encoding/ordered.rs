@@ -3,6 +3,10 @@
 //! Each value is a tag and then its bytes, much as in FoundationDB's tuples. The tag makes a key readable without its
 //! type, so every width of integer, and every language, has the same form.
 
+use super::json;
+use super::value_type::ValueType;
+use ciborium::Value;
+
 pub(super) const END: u8 = 0;
 const FALSE: u8 = 2;
 const TRUE: u8 = 3;
@@ -40,6 +44,11 @@ pub trait OrderedKey: Sized + PartialEq {
     fn to_key(&self) -> AnyKey;
     /// `None` if it does not fit this type. A map refuses a key for which this and `to_key` do not undo each other.
     fn from_key(key: AnyKey) -> Option<Self>;
+    /// Which keys fit it.
+    #[doc(hidden)]
+    fn key_type() -> ValueType {
+        ValueType::unknown()
+    }
 }
 
 /// A key whose type is known only at run time. Keys of different variants sort as the variants do.
@@ -130,6 +139,34 @@ impl AnyKey {
     }
 }
 
+#[doc(hidden)]
+impl AnyKey {
+    /// `None` if no key can hold that.
+    pub fn from_value(value: Value) -> Option<AnyKey> {
+        Some(match value {
+            Value::Bool(truth) => AnyKey::Bool(truth),
+            Value::Float(float) => AnyKey::Float(float),
+            Value::Bytes(bytes) => AnyKey::Bytes(bytes),
+            Value::Text(text) => AnyKey::Text(text),
+            Value::Array(fields) => {
+                AnyKey::Tuple(fields.into_iter().map(AnyKey::from_value).collect::<Option<_>>()?)
+            }
+            other => AnyKey::Int(json::integer(&other)?),
+        })
+    }
+
+    pub fn into_value(self) -> Value {
+        match self {
+            AnyKey::Bool(truth) => truth.into(),
+            AnyKey::Int(integer) => integer.into(),
+            AnyKey::Float(float) => float.into(),
+            AnyKey::Bytes(bytes) => bytes.into(),
+            AnyKey::Text(text) => text.into(),
+            AnyKey::Tuple(fields) => Value::Array(fields.into_iter().map(AnyKey::into_value).collect()),
+        }
+    }
+}
+
 pub(super) fn append_string(bytes: &mut Vec<u8>, tag: u8, string: &[u8]) {
     bytes.push(tag);
     for &byte in string {
@@ -187,6 +224,10 @@ impl OrderedKey for AnyKey {
     fn from_key(key: AnyKey) -> Option<AnyKey> {
         Some(key)
     }
+
+    fn key_type() -> ValueType {
+        ValueType::Any
+    }
 }
 
 macro_rules! plain_keys {
@@ -198,6 +239,13 @@ macro_rules! plain_keys {
 
             fn from_key(key: AnyKey) -> Option<$type> {
                 if let AnyKey::$variant(value) = key { value.try_into().ok() } else { None }
+            }
+
+            fn key_type() -> ValueType {
+                match ValueType::of::<$type>() {
+                    ValueType::List(_) => ValueType::Bytes,
+                    scalar => scalar,
+                }
             }
         }
     )*)*};
@@ -222,6 +270,10 @@ macro_rules! tuple_keys {
                 let AnyKey::Tuple(fields) = key else { return None };
                 let mut fields = fields.into_iter();
                 Some(($($field::from_key(fields.next()?)?,)*)).filter(|_| fields.next().is_none())
+            }
+
+            fn key_type() -> ValueType {
+                ValueType::Tuple(vec![$($field::key_type()),*])
             }
         }
     )*};

@@ -3,13 +3,9 @@
 use super::{Change, Commit, Edit, End};
 use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
-use base64::prelude::{BASE64_STANDARD, Engine};
-use ciborium::Value as Cbor;
+use crate::encoding::json::AsJson;
 use serde_json::{Number, Value, json};
 use std::io::Write;
-
-/// Marks a number that JSON cannot hold. A bare string would be taken for text, if a client gave it back.
-pub(super) const NUMBER: &str = "$number";
 
 impl Commit {
     /// One line, as `harbor changes` prints it.
@@ -102,67 +98,16 @@ fn of_edit(kind: Kind, edit: &Edit) -> Value {
     }
 }
 
-pub(super) fn of_key(key: &AnyKey) -> Value {
-    match key {
-        AnyKey::Bool(flag) => (*flag).into(),
-        AnyKey::Int(number) => integer(*number),
-        AnyKey::Float(number) => float(*number),
-        AnyKey::Bytes(bytes) => binary(bytes),
-        AnyKey::Text(text) => text[..].into(),
-        AnyKey::Tuple(fields) => fields.iter().map(of_key).collect(),
-    }
+fn of_key(key: &AnyKey) -> Value {
+    json!(AsJson(&key.clone().into_value()))
 }
 
-pub(super) fn of_item(item: &Item) -> Value {
-    match item.kind {
-        Kind::String => text(&item.bytes),
-        Kind::Bytes => binary(&item.bytes),
-        _ => item.decode().map_or_else(|_| text(&item.bytes), |value| of_cbor(&value)),
-    }
-}
-
-pub(super) fn of_cbor(value: &Cbor) -> Value {
-    match value {
-        Cbor::Integer(number) => integer((*number).into()),
-        Cbor::Bytes(bytes) => binary(bytes),
-        Cbor::Float(number) => float(*number),
-        Cbor::Text(text) => text[..].into(),
-        Cbor::Bool(flag) => (*flag).into(),
-        Cbor::Tag(tag, inner) => {
-            let wide = value.deserialized::<u128>().map(|it| it.to_string());
-            let wide = wide.or_else(|_| value.deserialized::<i128>().map(|it| it.to_string()));
-            wide.ok().filter(|_| matches!(tag, 2 | 3)).map_or_else(|| of_cbor(inner), spelled_out)
-        }
-        Cbor::Array(items) => items.iter().map(of_cbor).collect(),
-        Cbor::Map(entries) => {
-            let named = entries.iter().map(|(key, value)| Some((key.as_text()?.to_owned(), of_cbor(value))));
-            match entries.iter().all(|(key, _)| key.is_text()) {
-                true => Value::Object(named.flatten().collect()),
-                false => entries.iter().map(|(key, value)| json!([of_cbor(key), of_cbor(value)])).collect(),
-            }
-        }
-        _ => Value::Null,
-    }
+fn of_item(item: &Item) -> Value {
+    json!(AsJson(&item.to_value()))
 }
 
 fn text(bytes: &[u8]) -> Value {
-    str::from_utf8(bytes).map_or_else(|_| binary(bytes), Value::from)
-}
-
-fn binary(bytes: &[u8]) -> Value {
-    json!({"base64": BASE64_STANDARD.encode(bytes)})
-}
-
-fn integer(number: i128) -> Value {
-    Number::from_i128(number).map_or_else(|| spelled_out(number), Value::Number)
-}
-
-fn float(number: f64) -> Value {
-    Number::from_f64(number).map_or_else(|| spelled_out(number), Value::Number)
-}
-
-fn spelled_out(number: impl ToString) -> Value {
-    json!({NUMBER: number.to_string()})
+    str::from_utf8(bytes).map_or_else(|_| json!(AsJson(&bytes.into())), Value::from)
 }
 
 /// As Redis gives it, and takes it.

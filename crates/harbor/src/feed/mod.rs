@@ -28,7 +28,6 @@ pub(crate) mod json;
 pub(crate) mod messages;
 pub(crate) mod policy;
 mod reader;
-pub(crate) mod records;
 mod state;
 
 pub use crate::tree::End;

@@ -12,7 +12,10 @@ use super::parts::{is_row_number, row_number};
 use crate::encoding::envelope::Kind;
 use crate::encoding::fields::IndexedField;
 use crate::encoding::ordered::AnyKey;
+use crate::encoding::typed;
+use crate::encoding::value_type::{TableTypes, ValueType};
 use serde::{Deserialize, Serialize};
+use std::sync::OnceLock;
 
 /// The number of the order by key.
 pub(super) const BY_KEY: u8 = 0;
@@ -26,13 +29,20 @@ pub const MAX_INDEXES: usize = 32;
 pub const MAX_INDEXED_BYTES: usize = 4096;
 const MOST_FIELDS: usize = 8;
 const LONGEST_NAME: usize = 200;
+/// Every operation reads the root.
+const MOST_TYPE_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Schema {
     /// For hashing keys. A restore or a copy changes a table's id, but not this.
     seed: (u64, u64),
     key_stripes: u8,
     pub(super) indexes: Vec<StoredIndex>,
+    /// The CBOR of its [`TableTypes`], which follows the rest. It is empty if they say nothing.
+    #[serde(skip)]
+    stored_types: Vec<u8>,
+    #[serde(skip)]
+    types: OnceLock<TableTypes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,7 +74,7 @@ pub struct Index {
     pub(crate) fields: Vec<IndexedField>,
     pub(crate) is_unique: bool,
     is_rising: bool,
-    is_optional: bool,
+    pub(crate) is_optional: bool,
 }
 
 impl Index {
@@ -140,13 +150,38 @@ pub(super) type IndexEntry = (Vec<u8>, Vec<u8>);
 
 impl Schema {
     pub(super) fn new(seed: (u64, u64), keys_rise: bool) -> Schema {
-        Schema { seed, key_stripes: if keys_rise { STRIPES } else { 1 }, indexes: Vec::new() }
+        Schema { seed, key_stripes: if keys_rise { STRIPES } else { 1 }, ..Schema::default() }
     }
 
     pub(super) fn parse(stored: &[u8]) -> Option<Schema> {
-        let schema: Schema = postcard::from_bytes(stored).ok()?;
+        let (schema, types) = postcard::take_from_bytes(stored).ok()?;
+        let schema = Schema { stored_types: types.into(), ..schema };
         let is_sound = |stored: &StoredIndex| stored.stripes > 0 && stored.number != BY_KEY;
         Some(schema).filter(|schema| schema.key_stripes > 0 && schema.indexes.iter().all(is_sound))
+    }
+
+    pub(super) fn to_stored(&self) -> Vec<u8> {
+        [&postcard::to_stdvec(self).expect("a vector grows")[..], &self.stored_types].concat()
+    }
+
+    pub(super) fn has_types(&self) -> bool {
+        !self.stored_types.is_empty()
+    }
+
+    /// Of the program that made the table, or last built its indexes. No write of a library is checked by them.
+    pub(super) fn types(&self) -> &TableTypes {
+        let unknown = |_| TableTypes { keys: ValueType::unknown(), rows: ValueType::unknown() };
+        let parse = || typed::read_cbor(&self.stored_types).unwrap_or_else(unknown);
+        self.types.get_or_init(|| if self.has_types() { parse() } else { TableTypes::default() })
+    }
+
+    /// `None` if these say nothing new.
+    pub(super) fn with_types(&self, declared: &TableTypes) -> Option<Schema> {
+        let types = Some(self.types().updated(declared)).filter(|types| types != self.types())?;
+        let stored = typed::to_cbor(&types).ok().filter(|stored| stored.len() <= MOST_TYPE_BYTES);
+        // That is no CBOR, and so reads as types that only their program knows.
+        let stored_types = Some(stored.unwrap_or(vec![u8::MAX])).filter(|it| *it != self.stored_types)?;
+        Some(Schema { stored_types, types: OnceLock::new(), ..self.clone() })
     }
 
     pub(super) fn add(&mut self, index: &Index, serial: u64, state: IndexState) -> Result<(), String> {

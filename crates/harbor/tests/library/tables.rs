@@ -114,6 +114,9 @@ fn what_a_table_refuses_is_explained_and_changes_nothing() {
         says(yard.by("by seal").equal(1).equal(2).keys(tx).err(), "has only 1 field");
         says(yard.by("by block").range("A".."C").equal(2).keys(tx).err(), "then by one `range`");
         says(yard.by("by seal").prefix(1).keys(tx).err(), "a prefix must be");
+        says(yard.by("by seal").equal("1").keys(tx).err(), r#"so the query's "1" could match no row"#);
+        says(yard.by("by block").range(7..).keys(tx).err(), "its field `block` is a string");
+        says(yard.prefix(&"1".to_owned()).keys(tx).err(), "each of its keys is an integer");
         let stricter = yard.clone().with_index(Index::new("by weight", ["tonnes"]).unique());
         says(stricter.insert(tx, &20, &container(20)).err(), "Call `build_indexes`");
         let other = Yard::new("yard").with_index(Index::new("by block", ["block"]));

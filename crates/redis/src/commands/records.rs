@@ -6,7 +6,7 @@ use crate::error::{Error, Outcome, SYNTAX, WRONG_TYPE};
 use crate::keyspace::{Entry, Keyspace, Kind, client_name};
 use crate::resp::{Arg, Reply};
 use harbor::collections::Item;
-use harbor::internal::{JsonQuery, JsonTable, edited, to_json};
+use harbor::internal::{JsonQuery, JsonTable, SHARED_TYPES, SharedTypes, to_json};
 
 /// As in RedisJSON, `$` stands for a list of all that match, and `.` for the value itself.
 fn is_listed(path: &[u8]) -> Outcome<bool> {
@@ -40,9 +40,10 @@ pub fn json_get(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 pub fn json_set(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     is_listed(&args[2])?;
-    let old = record(keyspace, &args[1])?
-        .ok_or("ERR no such key. JSON.SET only changes a record that a library has stored")?;
-    let Item { kind, bytes } = edited(&old, &args[3]).map_err(|problem| format!("ERR {problem}"))?;
+    let (old, types) = (record(keyspace, &args[1])?, record(keyspace, SHARED_TYPES.as_bytes())?);
+    let types = SharedTypes::parse(types.as_ref().map(|types| &types.bytes[..]));
+    let new = types.and_then(|types| types.record(client_name(&args[1]), &args[3], old.as_ref()));
+    let Item { kind, bytes } = new.map_err(|problem| format!("ERR {problem}"))?;
     keyspace.update(kind, &args[1], bytes).map(|()| Reply::OK)
 }
 

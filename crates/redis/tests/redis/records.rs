@@ -53,27 +53,33 @@ fn yard(cluster: &Cluster) -> Table<String, Container> {
 }
 
 #[test]
-fn a_record_is_changed_as_json_only_into_one_of_its_shape() {
+fn a_record_is_changed_as_json_only_into_one_that_its_shared_type_can_read() {
     let cluster = Cluster::start(1);
     let (object, mut ask) = (Object::<Container>::new("box"), connect(&cluster));
     let stored = object.clone();
     cluster.nodes[0].atomically(move |tx| tx.set(&stored, &container(7))).unwrap();
     let old = ask(&["JSON.GET", "box"]).unwrap().remove(0);
     assert_eq!((&old["seal"], ask(&["JSON.GET", "box", "$"]).unwrap()), (&json!(7), vec![json!([old])]));
+    assert!(ask(&["JSON.SET", "box", "$", &old.to_string()]).unwrap_err().contains("call `share_type`"));
+    cluster.nodes[0].share_type::<u8>("b").and(cluster.nodes[0].share_type::<Container>("box")).unwrap();
     for (new, says) in [
+        (with(&old, "seal", json!(-1)), "`$.seal` must be an integer from 0 up to 4294967295"),
         (with(&old, "seal", json!("7")), "`$.seal` must be an integer"),
         (with(&old, "seal", json!(7.5)), "`$.seal` must be an integer"),
         (with(&old, "block", Value::Null), "`$.block` must be a string"),
-        (with(&old, "ship", json!(3)), "`$.ship` must stay as it is"),
+        (with(&old, "ship", json!(3)), "`$.ship` must be null, or a string"),
         (with(&old, "ports", json!(["Oslo", 3])), "`$.ports[1]` must be a string"),
-        (with(&old, "colour", json!("red")), "must have just the fields"),
+        (with(&old, "colour", json!("red")), "has the field \"colour\""),
         ("{seal: 7}".into(), "that is not JSON"),
         ("[".repeat(100_000), "that is not JSON"),
     ] {
         let error = ask(&["JSON.SET", "box", "$", &new]).unwrap_err();
         assert!(error.contains(says), "{error}");
     }
-    assert!(ask(&["JSON.SET", "crate", "$", "{}"]).unwrap_err().contains("no such key"));
+    assert!(ask(&["JSON.SET", "crate", "$", "{}"]).unwrap_err().contains("call `share_type`"));
+    ask(&["JSON.SET", "box 2", "$", &with(&old, "ship", json!("Aurora"))]).unwrap();
+    let new = cluster.nodes[0].atomically(|tx| tx.get(&Object::<Container>::new("box 2")));
+    assert_eq!(new.unwrap(), Some(Container { ship: Some("Aurora".into()), ..container(7) }));
     assert!(ask(&["JSON.GET", "box", "$.seal"]).unwrap_err().contains("only whole records"));
     ask(&["JSON.SET", "box", "$", &with(&old, "ports", json!(["Hull", "Riga"]))]).unwrap();
     let ports = vec!["Hull".into(), "Riga".into()];
@@ -95,7 +101,15 @@ fn a_row_that_is_changed_as_json_has_its_new_place_in_each_index() {
     assert_eq!(ask(&["TABLE.SET", "yard", r#""D""#, &with(&old, "seal", json!(500))]), Ok(vec![json!(1)]));
     assert_eq!(ask(&["TABLE.DEL", "yard", r#""C023""#]), Ok(vec![json!(1)]));
     assert!(ask(&["TABLE.SET", "yard", r#""E""#, &old.to_string()]).unwrap_err().contains("is unique"));
-    assert!(ask(&["TABLE.SET", "yard", "7", &old.to_string()]).unwrap_err().contains("not of the same kind"));
+    assert!(
+        ask(&["TABLE.SET", "yard", "7", &old.to_string()]).unwrap_err().contains("`key` must be a string")
+    );
+    assert!(ask(&["TABLE.GET", "yard", "7"]).unwrap_err().contains("`key` must be a string"));
+    let wide = with(&old, "seal", json!(1_u64 << 32));
+    assert!(ask(&["TABLE.SET", "yard", r#""E""#, &wide]).unwrap_err().contains("up to 4294967295"));
+    for query in [&["BY", "seal", "EQUAL", r#""7""#][..], &["BY", "block", "FROM", "3"], &["BELOW", "3"]] {
+        assert!(ask(&[&["TABLE.RANGE", "yard"], query].concat()).unwrap_err().contains("could match no row"));
+    }
     assert!(ask(&["TABLE.GET", "yard", "C017"]).unwrap_err().contains("a string has its quotes"));
     assert!(ask(&["TABLE.RANGE", "yard", "BY", "ship"]).unwrap_err().contains("no index"));
 
@@ -126,7 +140,7 @@ fn a_table_is_copied_renamed_and_watched_as_any_key_is() {
         TABLE.DEL moved "C001" -> :1
         TABLE.DEL missing 1 -> :0
         TABLE.RANGE missing BY block -> *[]
-        TABLE.SET missing 1 {} -> -ERR the table "missing": it has no row...
+        TABLE.SET missing 1 {} -> -ERR the table "missing": there is no such table...
         TABLE.GET map 1 -> -WRONGTYPE...
         JSON.GET yard -> -WRONGTYPE...
         WATCH yard -> +OK"#,

@@ -5,7 +5,7 @@
 //! - [`decode`] succeeds only if writing its value back would [keep](keeping) all that is stored;
 //! - [`encode`] succeeds only if `decode` would then return an [equal](equality) value.
 //!
-//! Any other change of type is [declared](upgrades). A type is never given data that is not stored, or about to be.
+//! Any other change of type is [declared](upgrades). Code of the user's own is never given data that is not stored, or about to be.
 
 pub(super) mod cbor;
 mod choice;
@@ -58,6 +58,16 @@ pub(crate) fn encode<T: Storable>(value: &T) -> Checked<(Kind, Vec<u8>)> {
 /// As it would be stored within another value.
 pub(crate) fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {
     writer::write(value).map(|written| written.cbor)
+}
+
+/// Whatever serde makes of it.
+pub(crate) fn read_cbor<T: DeserializeOwned>(cbor: &[u8]) -> Checked<T> {
+    reader::read(cbor)
+}
+
+/// What `T` writes for the value that it makes of this one.
+pub(crate) fn rewritten<T: Serialize + DeserializeOwned>(value: &ciborium::Value) -> Option<ciborium::Value> {
+    read_cbor(&to_cbor(&read_cbor::<T>(&to_cbor(value).ok()?).ok()?).ok()?).ok()
 }
 
 pub(crate) fn are_written_alike<T: Serialize>(one: &T, other: &T) -> bool {

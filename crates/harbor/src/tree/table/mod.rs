@@ -28,15 +28,19 @@ use super::root::{Holding, Root};
 use super::schema::{Index, IndexState, Schema, StoredIndex};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
+use crate::encoding::value_type::TableTypes;
 use crate::error::{Error, Result};
 use harbor_core::client::Mode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// What a program says of a table. A table that does not exist yet is made so. Otherwise what is stored counts.
 #[derive(Clone, Default)]
 pub(crate) struct Declared {
     pub keys_rise: bool,
     pub indexes: Vec<Index>,
+    /// Finds out its types, when they are first needed.
+    pub describe: Option<fn() -> TableTypes>,
+    pub types: OnceLock<TableTypes>,
 }
 
 /// A table, opened for one transaction. After a change, its [root](RawTable::root) must be stored.
@@ -76,6 +80,11 @@ impl<'a> RawTable<'a> {
         self.schema.kept().filter(|it| it.state == IndexState::Ready).map(|it| it.index.clone()).collect()
     }
 
+    /// Of the program that made it, or last built its indexes.
+    pub fn types(&self) -> &TableTypes {
+        self.schema.types()
+    }
+
     /// The parts that have the rows of these keys.
     pub fn foresee_rows<K: AsRef<[u8]>>(
         &self,
@@ -106,13 +115,19 @@ impl<'a> RawTable<'a> {
         if self.exists() { self.found(parts, schema) } else { Ok(()) }
     }
 
-    fn exists(&self) -> bool {
+    pub fn exists(&self) -> bool {
         !self.tree.is_small()
     }
 
     /// The schema that a table which does not exist yet is to have.
     fn first_schema(&self, parts: &mut dyn Parts) -> Result<Schema> {
-        self.declared.schema((parts.draw(), parts.draw())).map_err(|problem| self.refusal(problem))
+        let schema = self.declared.schema((parts.draw(), parts.draw())).map_err(|it| self.refusal(it))?;
+        Ok(schema.with_types(self.declared.types()).unwrap_or(schema))
+    }
+
+    /// Stores what the handle says of the types, if that is new.
+    fn take_declared_types(&mut self) -> Result<()> {
+        self.schema.with_types(self.declared.types()).map_or(Ok(()), |schema| self.set_schema(schema))
     }
 
     /// Makes it an empty table with a new id.
@@ -123,7 +138,7 @@ impl<'a> RawTable<'a> {
     }
 
     fn set_schema(&mut self, schema: Schema) -> Result<()> {
-        let (root, stored) = (&mut self.tree.0.root, postcard::to_stdvec(&schema).expect("a vector grows"));
+        let (root, stored) = (&mut self.tree.0.root, schema.to_stored());
         root.check_room(stored.len())?;
         root.set(root.content.clone());
         (root.schema, self.schema) = (Bytes::from(&stored[..]), Arc::new(schema));
@@ -166,6 +181,10 @@ impl<'a> RawTable<'a> {
 }
 
 impl Declared {
+    fn types(&self) -> &TableTypes {
+        self.types.get_or_init(|| self.describe.map(|describe| describe()).unwrap_or_default())
+    }
+
     fn schema(&self, seed: (u64, u64)) -> Result<Schema, String> {
         let mut schema = Schema::new(seed, self.keys_rise);
         self.indexes.iter().try_for_each(|index| schema.add(index, 0, IndexState::Ready)).map(|()| schema)

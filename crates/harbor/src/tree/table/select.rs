@@ -2,12 +2,15 @@
 
 use super::RawTable;
 use crate::encoding::bytes::Bytes;
-use crate::encoding::ordered::{ABOVE_TAGS, all_beginning_with};
+use crate::encoding::ordered::{ABOVE_TAGS, AnyKey, all_beginning_with};
+use crate::encoding::value_type::{Sought, ValueType};
+use crate::encoding::{json, typed};
 use crate::error::Result;
 use crate::tree::parts::{PartId, Parts, malformed};
 use crate::tree::range::Direction;
-use crate::tree::schema::{IndexState, PREFIX_BYTES, StoredIndex, key_in};
+use crate::tree::schema::{Index, IndexState, PREFIX_BYTES, StoredIndex, key_in};
 use crate::tree::spans::Spans;
+use ciborium::Value;
 use harbor_core::client::Mode;
 use harbor_core::planted::Bug;
 use std::ops::Bound;
@@ -80,15 +83,13 @@ impl RawTable<'_> {
         index: Option<&StoredIndex>,
         selection: &Selection,
     ) -> Result<(Vec<u8>, Vec<u8>), String> {
-        let sorting = |at: usize, value: &[u8]| {
-            let Some(index) = index.map(|stored| &stored.index) else { return Ok(value.to_vec()) };
-            let too_many = || format!("its index {:?} has only {} field(s)", index.name, index.fields.len());
-            let mut bytes = Vec::new();
-            index.fields.get(at).ok_or_else(too_many)?.append(Some(value), &mut bytes).map(|_| bytes)
+        let sorting = |at: usize, value: &[u8], how| match index {
+            Some(stored) => self.sought_in_index(&stored.index, at, value, how),
+            None => self.sought_key(value, how),
         };
-        let equal = selection.equal.iter().enumerate().map(|(at, value)| sorting(at, value));
+        let equal = selection.equal.iter().enumerate().map(|(at, value)| sorting(at, value, Sought::Equal));
         let equal = equal.collect::<Result<Vec<_>, String>>()?.concat();
-        let next = |value: &[u8]| sorting(selection.equal.len(), value);
+        let next = |value: &[u8]| sorting(selection.equal.len(), value, Sought::Bound);
         let above = |value: Vec<u8>| [value, vec![ABOVE_TAGS]].concat();
         let mut start = match &selection.from {
             Bound::Included(value) => next(value)?,
@@ -101,8 +102,8 @@ impl RawTable<'_> {
             Bound::Unbounded => above(Vec::new()),
         };
         if let Some(value) = &selection.beginning {
-            let (low, high) =
-                all_beginning_with(&next(value)?).ok_or("a prefix must be a string or a tuple")?;
+            let prefix = sorting(selection.equal.len(), value, Sought::Prefix)?;
+            let (low, high) = all_beginning_with(&prefix).ok_or("a prefix must be a string or a tuple")?;
             (start, end) = (start.max(low), end.min(high));
         }
         let [mut start, mut end] = [start, end].map(|bound| [&equal[..], &bound].concat());
@@ -117,4 +118,35 @@ impl RawTable<'_> {
         }
         Ok((start, end))
     }
+
+    /// The sorting form of a query's value for a field. One of another type is refused, for it would silently match nothing.
+    fn sought_in_index(&self, index: &Index, at: usize, cbor: &[u8], how: Sought) -> Result<Vec<u8>, String> {
+        let too_many = || format!("its index {:?} has only {} field(s)", index.name, index.fields.len());
+        let (field, mut bytes) = (index.fields.get(at).ok_or_else(too_many)?, Vec::new());
+        let is_none = !field.append(Some(cbor), &mut bytes)?;
+        let types = self.declared.types().rows.at(&field.path).or_else(|| self.types().rows.at(&field.path));
+        if let Some(types) = types.filter(|_| if is_none { !index.is_optional } else { !field.is_time }) {
+            let value =
+                sought(&types, &typed::read_cbor(cbor)?, how, &format!("its field `{}`", field.path))?;
+            bytes.clear();
+            field.append(Some(&typed::to_cbor(&value)?), &mut bytes)?;
+        }
+        Ok(bytes)
+    }
+
+    /// The same for a key.
+    fn sought_key(&self, stored: &[u8], how: Sought) -> Result<Vec<u8>, String> {
+        let declared = Some(&self.declared.types().keys).filter(|it| it.alternatives() != [&ValueType::Any]);
+        let (keys, no_key) = (declared.unwrap_or_else(|| &self.types().keys), "that is not a key");
+        let key =
+            sought(&[keys], &AnyKey::parse(stored).ok_or(no_key)?.into_value(), how, "each of its keys")?;
+        Ok(AnyKey::from_value(key).and_then(|key| key.to_stored()).ok_or(no_key)?)
+    }
+}
+
+fn sought(types: &[&ValueType], value: &Value, how: Sought, what: &str) -> Result<Value, String> {
+    types.iter().find_map(|it| it.sought(value, how)).ok_or_else(|| {
+        let types = ValueType::Either(types.iter().copied().cloned().collect());
+        format!("{what} is {types}, so the query's {:.80} could match no row", json::to_text(value))
+    })
 }

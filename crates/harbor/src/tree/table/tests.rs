@@ -55,7 +55,7 @@ fn row(n: u32) -> Row {
 impl World {
     fn with_indexes(indexes: impl IntoIterator<Item = Index>) -> World {
         World {
-            declared: Declared { keys_rise: false, indexes: Vec::from_iter(indexes) },
+            declared: Declared { indexes: Vec::from_iter(indexes), ..Declared::default() },
             ..World::default()
         }
     }

@@ -38,12 +38,13 @@ impl Backfill {
 }
 
 impl RawTable<'_> {
-    /// Makes the table if need be, and lists the first declared index that it lacks. `None` if all are ready.
+    /// Makes the table if need be, stores the declared types, and lists the first declared index that it lacks. `None` if all are ready.
     pub fn begin_backfill(&mut self, parts: &mut dyn Parts) -> Result<Option<Backfill>> {
         let first = self.first_schema(parts)?;
         if !self.exists() {
             self.found(parts, first)?;
         }
+        self.take_declared_types()?;
         for index in &self.declared.indexes {
             if self.schema.named(&index.name).is_none() {
                 let mut schema = Schema::clone(&self.schema);

@@ -88,6 +88,9 @@ impl RawTable<'_> {
             parts.prefetch_new_parts(&self.foresee_rows(rows.keys(), Mode::Write))?;
         }
         self.apply(parts, edits)?;
+        if written.added > 0 && !self.schema.has_types() {
+            self.take_declared_types()?;
+        }
         for ((key, new), _) in changed {
             let leaf = self.rows_beside(parts, key, Mode::Write)?;
             let (at, old) = leaf.search(key);

@@ -1,0 +1,255 @@
+//! A program's type, as data. By it the cluster checks what comes from a client that has no such program, and a query's values.
+//!
+//! Invariant: whatever [conforms](conform) to a description can be read by the type that it describes. So a part of which
+//! that cannot be said is [`ValueType::Checked`]. `journal/records.md` has the reasons.
+
+mod conform;
+mod probe;
+mod spelling;
+#[cfg(test)]
+mod tests;
+
+pub use conform::Trust;
+pub use spelling::TimeSpelling;
+
+use super::json;
+use ciborium::Value;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// It is stored as CBOR, and exported as JSON, so its names must stay. Python builds it by them too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ValueType {
+    #[default]
+    Any,
+    /// Any JSON, in which nothing stands for bytes.
+    Json,
+    /// It is stored as this, but its program has code of its own that may refuse or change it.
+    Checked(Box<ValueType>),
+    Null,
+    Bool,
+    /// Within an `i128`, and these bounds.
+    Integer {
+        min: Option<i128>,
+        max: Option<i128>,
+    },
+    F32,
+    Float,
+    Bytes,
+    Text,
+    /// Text that is one of these.
+    Names(Vec<String>),
+    /// These four are text, of which their types write only one spelling.
+    Time(TimeSpelling),
+    Date,
+    Uuid,
+    Decimal,
+    List(Box<ValueType>),
+    Set(Box<ValueType>),
+    Tuple(Vec<ValueType>),
+    Map(Box<ValueType>, Box<ValueType>),
+    Record(Vec<RecordField>),
+    /// The first that fits.
+    Either(Vec<ValueType>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordField {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub of: ValueType,
+    pub presence: Presence,
+}
+
+/// When a record has a field.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Presence {
+    Needed,
+    /// It may be left out, and then reads as its default.
+    Defaulted,
+    /// If it is left out, `null` is stored.
+    NullByDefault,
+    /// Its program leaves out its [empty](ValueType::empty) value, and so could not read one that is stored.
+    OmittedIfEmpty,
+    /// It is not known whether it does.
+    Uncertain,
+}
+
+/// What a query does with a value.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sought {
+    Equal,
+    Bound,
+    Prefix,
+}
+
+/// Of a table's keys and rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableTypes {
+    pub keys: ValueType,
+    pub rows: ValueType,
+}
+
+impl TableTypes {
+    /// With each of `newer` that says anything.
+    pub(crate) fn updated(&self, newer: &TableTypes) -> TableTypes {
+        let choose = |old: &ValueType, new: &ValueType| {
+            let says_less = *new == ValueType::Any || *new == ValueType::unknown() && *old != ValueType::Any;
+            if says_less { old.clone() } else { new.clone() }
+        };
+        TableTypes { keys: choose(&self.keys, &newer.keys), rows: choose(&self.rows, &newer.rows) }
+    }
+}
+
+impl ValueType {
+    /// Of a type that nothing can be said of.
+    pub(crate) fn unknown() -> ValueType {
+        ValueType::Any.checked()
+    }
+
+    pub(crate) fn integer(min: impl TryInto<i128>, max: impl TryInto<i128>) -> ValueType {
+        ValueType::Integer { min: min.try_into().ok(), max: max.try_into().ok() }
+    }
+
+    pub(crate) fn checked(self) -> ValueType {
+        ValueType::Checked(Box::new(self))
+    }
+
+    /// What a value of it may be stored as.
+    pub fn alternatives(&self) -> Vec<&ValueType> {
+        match self {
+            ValueType::Checked(inner) => inner.alternatives(),
+            ValueType::Either(types) => types.iter().flat_map(ValueType::alternatives).collect(),
+            _ => vec![self],
+        }
+    }
+
+    /// What the field with this path may be stored as. `None` if it does not say.
+    pub(crate) fn at(&self, path: &str) -> Option<Vec<&ValueType>> {
+        let mut found = self.alternatives();
+        for name in path.split('.') {
+            let mut next = Vec::new();
+            for outer in found {
+                match outer {
+                    ValueType::Record(fields) => next.extend(
+                        fields.iter().filter(|it| it.name == name).flat_map(|it| it.of.alternatives()),
+                    ),
+                    ValueType::Map(_, values) => next.extend(values.alternatives()),
+                    ValueType::Any | ValueType::Json | ValueType::Null => next.push(outer),
+                    _ => {}
+                }
+            }
+            found = next;
+        }
+        let says_nothing = found.iter().all(|it| **it == ValueType::Null) || found.contains(&&ValueType::Any);
+        (!says_nothing).then_some(found)
+    }
+
+    /// A query's value as this type would store it. `None` if no value of the type could be compared with it.
+    pub(crate) fn sought(&self, value: &Value, how: Sought) -> Option<Value> {
+        let items = |pairs: &mut dyn Iterator<Item = (&ValueType, &Value)>| {
+            let how = if how == Sought::Prefix { Sought::Equal } else { how };
+            pairs.map(|(of, item)| of.sought(item, how)).collect::<Option<_>>().map(Value::Array)
+        };
+        let fits = match (self, value) {
+            (ValueType::Checked(inner), _) => return inner.sought(value, how),
+            (ValueType::Either(types), _) => return types.iter().find_map(|it| it.sought(value, how)),
+            (ValueType::F32, Value::Float(number)) => return Some(Value::Float(*number as f32 as f64)),
+            (ValueType::List(of) | ValueType::Set(of), Value::Array(all)) => {
+                return items(&mut all.iter().map(|item| (&**of, item)));
+            }
+            (ValueType::Tuple(types), Value::Array(all))
+                if all.len() == types.len() || all.len() < types.len() && how != Sought::Equal =>
+            {
+                return items(&mut types.iter().zip(all));
+            }
+            (
+                ValueType::Time(_) | ValueType::Date | ValueType::Uuid | ValueType::Decimal,
+                Value::Text(text),
+            ) => {
+                let spelled = self.spelled(text).filter(|_| how != Sought::Prefix).map(Value::Text);
+                return spelled.or_else(|| (how != Sought::Equal).then(|| value.clone()));
+            }
+            (ValueType::Names(names), Value::Text(text)) => how != Sought::Equal || names.contains(text),
+            (ValueType::Integer { .. } | ValueType::F32 | ValueType::Float, _) => {
+                value.is_float() || json::integer(value).is_some()
+            }
+            (ValueType::Any | ValueType::Json, _)
+            | (ValueType::Null, Value::Null)
+            | (ValueType::Bool, Value::Bool(_))
+            | (ValueType::Bytes, Value::Bytes(_))
+            | (ValueType::Text, Value::Text(_)) => true,
+            _ => false,
+        };
+        fits.then(|| value.clone())
+    }
+
+    /// Its value that is nearest to nothing, such as `null`, 0 or the first variant. `None` if its program may refuse that.
+    fn empty(&self) -> Option<Value> {
+        Some(match self {
+            ValueType::Checked(_) | ValueType::Uuid | ValueType::Decimal => return None,
+            ValueType::Any | ValueType::Json | ValueType::Null => Value::Null,
+            ValueType::Bool => false.into(),
+            ValueType::Integer { .. } => 0.into(),
+            ValueType::F32 | ValueType::Float => 0.0.into(),
+            ValueType::Bytes => Value::Bytes(Vec::new()),
+            ValueType::Text => "".into(),
+            ValueType::Names(names) => names.first()?[..].into(),
+            ValueType::Time(_) => {
+                self.spelled("1970-01-01T00:00:00Z").or_else(|| self.spelled("1970-01-01T00:00:00"))?.into()
+            }
+            ValueType::Date => "1970-01-01".into(),
+            ValueType::List(_) | ValueType::Set(_) => Value::Array(Vec::new()),
+            ValueType::Map(..) => Value::Map(Vec::new()),
+            ValueType::Tuple(types) => {
+                Value::Array(types.iter().map(ValueType::empty).collect::<Option<_>>()?)
+            }
+            ValueType::Record(fields) => {
+                let stored = fields.iter().filter(|it| it.presence != Presence::OmittedIfEmpty);
+                Value::Map(
+                    stored.map(|it| Some((it.name[..].into(), it.of.empty()?))).collect::<Option<_>>()?,
+                )
+            }
+            ValueType::Either(types) => types.iter().find_map(ValueType::empty)?,
+        })
+    }
+}
+
+/// As in "it must be ...".
+impl fmt::Display for ValueType {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            ValueType::Any | ValueType::Json => write!(f, "any value"),
+            ValueType::Checked(inner) => inner.fmt(f),
+            ValueType::Null => write!(f, "null"),
+            ValueType::Bool => write!(f, "true or false"),
+            ValueType::Integer { min: Some(min), max: Some(max) } if min == max => write!(f, "{min}"),
+            ValueType::Integer { min, max } => {
+                write!(f, "an integer")?;
+                min.iter().try_for_each(|min| write!(f, " from {min}"))?;
+                max.iter().try_for_each(|max| write!(f, " up to {max}"))
+            }
+            ValueType::F32 | ValueType::Float => write!(f, "a number"),
+            ValueType::Bytes => write!(f, r#"bytes, as in {{"base64": "AAE="}}"#),
+            ValueType::Text => write!(f, "a string"),
+            ValueType::Names(names) => write!(f, "one of {:.500}", format!("{names:?}")),
+            ValueType::Time(spelling) => spelling.fmt(f),
+            ValueType::Date => write!(f, r#"a date such as "2030-01-31""#),
+            ValueType::Uuid => write!(f, "a UUID"),
+            ValueType::Decimal => write!(f, r#"a decimal number as a string, such as "12.50""#),
+            ValueType::List(_) => write!(f, "a list"),
+            ValueType::Set(_) => write!(f, "a list with no item twice"),
+            ValueType::Tuple(types) => write!(f, "a list of {} items", types.len()),
+            ValueType::Map(..) => write!(f, "an object with no key twice"),
+            ValueType::Record(fields) => {
+                let names = Vec::from_iter(fields.iter().map(|it| &it.name));
+                write!(f, "an object with the fields {:.500}", format!("{names:?}"))
+            }
+            ValueType::Either(types) => {
+                write!(f, "{:.1000}", Vec::from_iter(types.iter().map(ValueType::to_string)).join(", or "))
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! A table, as a client sees it that has only JSON.
+
+use super::{item_of, to_json};
+use crate::collections::{AnyKey, Item};
+use crate::encoding::envelope::Kind;
+use crate::encoding::json::{self, parse, unmarked};
+use crate::encoding::typed::to_cbor;
+use crate::encoding::value_type::{Trust, ValueType};
+use crate::error::{Error, Result};
+use crate::tree::table::{Declared, RawTable, Selection, refusal};
+use crate::tree::{Changes, Direction, Parts, Root};
+use ciborium::Value;
+use harbor_core::client::Mode;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::LazyLock;
+
+static NOTHING_DECLARED: LazyLock<Declared> = LazyLock::new(Declared::default);
+const NO_ROW: &str = "a row cannot be read";
+
+/// A table whose keys, rows and values are given and returned as the text of JSON.
+pub struct JsonTable<'a> {
+    name: &'a [u8],
+    table: RawTable<'a>,
+}
+
+/// As a [`Select`](crate::collections::Select). Without an index, its values are keys.
+#[derive(Default)]
+pub struct JsonQuery<'a> {
+    pub index: Option<&'a [u8]>,
+    pub equal: Vec<&'a [u8]>,
+    pub from: Option<&'a [u8]>,
+    pub below: Option<&'a [u8]>,
+    pub prefix: Option<&'a [u8]>,
+    /// A key and its row.
+    pub after: Option<(&'a [u8], &'a [u8])>,
+    pub is_reversed: bool,
+    pub limit: Option<usize>,
+}
+
+impl<'a> JsonTable<'a> {
+    /// `root` must be of a table.
+    pub fn open(name: &'a [u8], root: Root) -> Result<JsonTable<'a>> {
+        RawTable::open(name, root, &NOTHING_DECLARED).map(|table| JsonTable { name, table })
+    }
+
+    /// To be stored after a change.
+    pub fn root(&self) -> &Root {
+        self.table.root()
+    }
+
+    pub fn get(&self, parts: &mut dyn Parts, key: &[u8]) -> Result<Option<String>> {
+        Ok(self.row(parts, &self.key(key)?, Mode::Read)?.as_ref().map(to_json))
+    }
+
+    /// The key and the row must conform to the table's types. Returns whether the key is new.
+    pub fn set(&mut self, parts: &mut dyn Parts, key: &[u8], row: &[u8]) -> Result<bool> {
+        if !self.table.exists() {
+            return Err(
+                self.refusal("there is no such table. A program makes it, with its type and its indexes")
+            );
+        }
+        let stored_key = self.key(key)?;
+        let old = self.row(parts, &stored_key, Mode::Write)?;
+        if old.is_none() {
+            self.key_as(&self.table.types().keys, key, Trust::Stored)?;
+        }
+        let row =
+            parse(row).and_then(|row| item_of(&self.table.types().rows, &row, old.as_ref(), Trust::Stored));
+        let row = row.map_err(|problem| self.refusal(problem))?;
+        Ok(self.table.write(parts, &Changes::from([(stored_key, Some(row.to_stored()))]))?.added > 0)
+    }
+
+    /// Returns whether there was such a row.
+    pub fn remove(&mut self, parts: &mut dyn Parts, key: &[u8]) -> Result<bool> {
+        Ok(self.table.write(parts, &Changes::from([(self.key(key)?, None)]))?.removed > 0)
+    }
+
+    /// Keys with their rows.
+    pub fn select(&self, parts: &mut dyn Parts, query: &JsonQuery) -> Result<Vec<(String, String)>> {
+        // The table checks these.
+        let value = |json: &[u8]| match query.index {
+            Some(_) => self.cbor(json),
+            None => self.key_as(&ValueType::Any, json, Trust::All),
+        };
+        if query.index.is_none() && !query.equal.is_empty() {
+            return Err(self.refusal("only a query by an index has fields that could be equal"));
+        }
+        let last = |(key, row)| Ok::<_, Error>((self.key(key)?, Item::stored(Kind::Typed, &self.cbor(row)?)));
+        let selection = Selection {
+            index: query.index.map(|name| String::from_utf8_lossy(name).into()),
+            equal: query.equal.iter().map(|json| value(json)).collect::<Result<_>>()?,
+            from: query.from.map(value).transpose()?.map_or(Unbounded, Included),
+            to: query.below.map(value).transpose()?.map_or(Unbounded, Excluded),
+            beginning: query.prefix.map(value).transpose()?,
+            after: query.after.map(last).transpose()?,
+            direction: if query.is_reversed { Direction::Backward } else { Direction::Forward },
+            limit: query.limit.unwrap_or(usize::MAX),
+        };
+        let keys = self.table.select(parts, &selection)?;
+        let pairs = std::iter::zip(&keys, self.table.get(parts, &keys, Mode::Read)?);
+        let pairs = pairs.map(|(key, row)| {
+            Some((json::to_text(&AnyKey::parse(key)?.into_value()), to_json(&item(&row?)?)))
+        });
+        pairs.collect::<Option<_>>().ok_or_else(|| self.refusal(NO_ROW))
+    }
+
+    fn row(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<Item>> {
+        let stored = self.table.get(parts, &[key], mode)?.pop().flatten();
+        stored.map(|row| item(&row).ok_or_else(|| self.refusal(NO_ROW))).transpose()
+    }
+
+    /// One that is only looked up.
+    fn key(&self, json: &[u8]) -> Result<Vec<u8>> {
+        self.key_as(&self.table.types().keys, json, Trust::All)
+    }
+
+    fn key_as(&self, of: &ValueType, json: &[u8], trust: Trust) -> Result<Vec<u8>> {
+        parse(json).and_then(|json| key_of(of, &json, trust)).map_err(|problem| self.refusal(problem))
+    }
+
+    fn cbor(&self, json: &[u8]) -> Result<Vec<u8>> {
+        parse(json).and_then(|json| to_cbor(&unmarked(&json))).map_err(|problem| self.refusal(problem))
+    }
+
+    fn refusal(&self, problem: impl Into<String>) -> Error {
+        refusal(self.name, problem.into())
+    }
+}
+
+fn item(stored: &[u8]) -> Option<Item> {
+    Item::parse(stored).map(|(kind, bytes)| Item { kind, bytes: bytes.into() })
+}
+
+/// The stored form of a row's key.
+pub(super) fn key_of(of: &ValueType, json: &Value, trust: Trust) -> Result<Vec<u8>, String> {
+    let key = of.conform(json, None, trust).map_err(|problem| problem.replacen("`$", "`key", 1))?;
+    let stored = AnyKey::from_value(key).filter(|key| !key.has_float()).and_then(|key| key.to_stored());
+    Ok(stored.ok_or("a key is a string, an integer or a boolean, or a list of those")?)
+}

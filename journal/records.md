@@ -1,0 +1,47 @@
+# Records: types as data, for clients that have only JSON
+
+**Decision.** A table stores a description of its keys' and rows' types, and a program may share one for a prefix of plain keys. JSON is turned into stored data by that description, and refused if it does not fit.
+What a description cannot state is marked *checked*, and can only stay as it is. The code is in `crates/harbor/src/encoding/value_type/`, `crates/harbor/src/records/` and `python/harbor/_types.py`.
+
+## The problem
+The first `TABLE.SET` and `JSON.SET` went by the shape of the old value. That was wrong both ways.
+- It took `"Refer"` for an enum, -1 for a `u32`, `"noon"` for a time and 0.1 for an `f32`. Each read of that row, and each query that met it, then failed.
+- It refused a string in the place of a `null`, and any item for an empty list.
+
+And a query for `"7"` in an index of integers found nothing, in silence.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Learn from the values that libraries write | Safe, but it never knows a variant that has not been stored, and every write pays |
+| A type's name or hash in each value | Every key pays, for a feature that few use |
+| JSON Schema, by `schemars` and `msgspec.json.schema` | Each Rust type would need another derive. It describes the readable form, and not the stored one. And it only judges: it cannot round an `f32`, or spell a time |
+| `serde-reflection` | It makes up values, and stops at the first type that refuses one. Made-up data had already made a user's code panic ([240](bugs/240-an-upgrade-is-given-invented-data.md)) |
+| **Our own probes, and `msgspec.inspect`** | A probe leads `Deserialize` down one path, notes what it asks for, and fails. So it needs no value |
+
+A record with no shared type cannot be written at all. No edit of one is certain to be safe, and the error says what to call.
+
+## What reflection does not show
+A library reads a value only if writing it back would keep all of it. So a description must give the very form that the type writes, and not all that it would accept.
+
+| | Found by |
+|---|---|
+| Whether a type takes all that it asks for | Its name. `#[serde(try_from = "u8")]` asks for a `u8`, but is not named so. A derived visitor is named `__Visitor`. If serde renames that, all becomes checked, which is safe, and a test fails |
+| An alias, which serde lists as one more field | Two names give the same discriminant |
+| `skip_serializing_if`: a stored `null` would be dropped, and so cannot be read | A record of empty values is read and written once. That is done only if no part of it is checked. Otherwise no field may be emptied |
+| A tuple's later items | Numbers, flags and strings are made up for those before. The tuple is never finished |
+| A time's spelling | A list: `chrono` writes 0, 3, 6 or 9 digits, `msgspec` 0 or 6, and a Python key 6 |
+| A set with two items that its program takes for equal | Only items that have one spelling may change |
+
+**Not found:** a `skip_serializing_if` for a value that is not empty, and a `Serialize` that is written by hand beside a derived `Deserialize`.
+
+We first let any unchanged part stay, whatever its type. A row of an older type could then be half changed, into one that neither type reads. Now a changed row must fit as a whole.
+
+## Whose type
+There is one for a table: that of its maker, or of the last `build_indexes`. A client can then store no more than that program could. If each write stored its type, two programs would take turns at the root, which everybody reads.
+No library's write is checked by it, so a rolling change of type works as before. A query goes by its own handle's type, and by the stored one only if it has none.
+
+The description follows the indexes in the root, as CBOR, and is parsed only for JSON and such queries. CBOR's reader has a limit of depth, which postcard's lacks.
+
+## How we know
+In each language a test puts a few dozen awkward values in each place of a row that has every kind of part. Whatever is taken must then be read typed. Python's goes through a real Redis port, and also finds the row in its index.
