@@ -45,3 +45,13 @@ The description follows the indexes in the root, as CBOR, and is parsed only for
 
 ## How we know
 In each language a test puts a few dozen awkward values in each place of a row that has every kind of part. Whatever is taken must then be read typed. Python's goes through a real Redis port, and also finds the row in its index.
+
+## Exports and imports
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where the work is done | In a node, over the operator's port; in the command, as a guest | **As a guest.** A large table is then in the command's memory and not in a node's, and it needs no new request. The price is a password where the cluster has users |
+| Values that JSON cannot tell apart | A JSON with a mark for every kind; bytes beside the JSON | **Bytes, only where needed.** The export converts each value back, and adds them if it differs. So no list of odd cases has to be complete, and the usual line is plain |
+| A bad line | Skip it; stop there; check all first | **Check all first.** The file is then in memory, which also lets it come from a pipe, and be sorted |
+| A key that exists | Replace; skip; refuse | **Refuse, unless it is equal.** So nothing newer is lost by default, and an import that was cut short can be repeated |
+| One transaction for all | | No. It would need a table that is built aside and then renamed, which the feed cannot describe |
+| Redis's hashes and sets | | Left out. Their layout belongs to the Redis layer, which a guest does not have |

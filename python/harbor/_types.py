@@ -12,7 +12,12 @@ from msgspec import inspect
 
 from ._models import is_model
 
-PYDANTICS_TIMES = {"AwareDatetime": True, "NaiveDatetime": False, "PastDatetime": None, "FutureDatetime": None}
+PYDANTICS_TIMES = {
+    "AwareDatetime": True,
+    "NaiveDatetime": False,
+    "PastDatetime": None,
+    "FutureDatetime": None,
+}
 
 _UNKNOWN = {"checked": "any"}
 _SCALARS = {
@@ -119,7 +124,11 @@ class _Describer:
 
     def _model(self, model: Any, outer: tuple[object, ...]) -> Any:
         code = model.__pydantic_decorators__
-        by_field = [*code.validators.values(), *code.field_validators.values(), *code.field_serializers.values()]
+        by_field = [
+            *code.validators.values(),
+            *code.field_validators.values(),
+            *code.field_serializers.values(),
+        ]
         with_code = {name for it in by_field for name in it.info.fields}
         fields = []
         for name, it in model.model_fields.items():
@@ -159,10 +168,14 @@ def _field(name: str, described: Any, is_needed: bool, default: Any) -> Any:
 
 def _integer(rules: Iterable[Any]) -> Any:
     """Each rule may have any of the bounds."""
-    found = [(name, bound) for it in rules for name in _BOUNDS if (bound := getattr(it, name, None)) is not None]
+    found = [
+        (name, bound) for it in rules for name in _BOUNDS if (bound := getattr(it, name, None)) is not None
+    ]
     least = max((int(bound) + (name == "gt") for name, bound in found if name[0] == "g"), default=None)
     most = min((int(bound) - (name == "lt") for name, bound in found if name[0] == "l"), default=None)
-    return _checked_if(any(int(bound) != bound for _, bound in found), {"integer": {"min": least, "max": most}})
+    return _checked_if(
+        any(int(bound) != bound for _, bound in found), {"integer": {"min": least, "max": most}}
+    )
 
 
 def _one_of(values: Iterable[Any]) -> Any:

@@ -27,7 +27,13 @@ class State(enum.Enum):
     LOADED = "loaded"
 
 
-class Place(NamedTuple):
+class Size(NamedTuple):
+    feet: int
+    is_high: bool
+
+
+@dataclass
+class Place:
     block: str
     tier: Annotated[int, msgspec.Meta(ge=1, lt=9)]
 
@@ -66,6 +72,7 @@ class Ship(BaseModel):
 class Container:
     state: State
     place: Place | None
+    size: Size
     due: datetime
     id: UUID
     fees: Fees
@@ -82,6 +89,7 @@ NOON = datetime(2030, 1, 31, 12, tzinfo=timezone.utc)
 ROW = Container(
     State.STACKED,
     Place("B7", 2),
+    Size(40, True),
     NOON,
     UUID(int=7),
     {"port": Decimal("1.50"), "other": {1: 2.5}},
@@ -126,8 +134,16 @@ def variations(value: Any, others: list[Any]) -> Iterator[Any]:
 def test_whatever_row_a_redis_client_may_write_is_read_typed(parties: tuple[Harbor, Ask]) -> None:
     (guest, ask), yard = parties, Table("yard", datetime, Container, indexes=INDEXES)
     guest.atomically(lambda tx: yard.insert(tx, NOON, ROW))
-    key, others = '"2030-01-31T13:00:00+01:00"', [None, True, 0, -1, 9, 1.5, "", "loaded", "x", [], [1, 1], {}]
-    others += ["2030-02-30", "2030-02-28", "2030-01-31 12:00", "2030-01-31T12:00:00.5-00:00", "007", "0.0000001"]
+    key = '"2030-01-31T13:00:00+01:00"'
+    others: list[Any] = [None, True, 0, -1, 9, 1.5, "", "loaded", "x", [], [1, 1], {}]
+    others += [
+        "2030-02-30",
+        "2030-02-28",
+        "2030-01-31 12:00",
+        "2030-01-31T12:00:00.5-00:00",
+        "007",
+        "0.0000001",
+    ]
     others += [str(UUID(int=2**127 - 1)).upper(), {"base64": "AA=="}, {"$number": "NaN"}, [[1, 1], [1, 2]]]
     old, taken = ask("TABLE.GET", "yard", key), 0
     for row in variations(json.loads(old), others):
@@ -159,6 +175,11 @@ def test_a_query_that_could_match_no_row_is_refused(node: Harbor) -> None:
         by_state, by_id = table.by("by state"), table.by("by id")
         assert node.atomically(by_state.equal(State.STACKED).range(1.5).keys) == [1]
         assert node.atomically(by_id.equal(str(ROW.id).upper(), 2.5).keys) == [1]
-        for query in by_state.equal("STACKED"), by_state.equal("stacked", "2"), by_id.equal(7), by_id.equal(None):
+        for query in (
+            by_state.equal("STACKED"),
+            by_state.equal("stacked", "2"),
+            by_id.equal(7),
+            by_id.equal(None),
+        ):
             with pytest.raises(TableError, match="could match no row"):
                 node.atomically(query.keys)

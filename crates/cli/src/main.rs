@@ -1,6 +1,7 @@
 //! The `harbor` program. Each subcommand is a module with its own arguments and `run`.
 
 mod cores;
+mod data;
 mod node;
 mod operate;
 mod profile;
@@ -53,6 +54,12 @@ enum Command {
     Feed(operate::feed::FeedArgs),
     /// Print every commit under a watched prefix, as one line of JSON each
     Changes(operate::feed::ChangesArgs),
+    /// Print a key's value, or a table's row, as JSON
+    Get(data::get::GetArgs),
+    /// Save one consistent state of some keys and tables, as JSON lines or CSV
+    Export(data::export::ExportArgs),
+    /// Load keys and tables from JSON lines or CSV. If any line is bad, it writes nothing
+    Import(data::import::ImportArgs),
     /// Delete the bad objects that `status` reports. Every key that can be read stays
     Mend(operate::mend::MendArgs),
     /// Save one consistent state of a running cluster to a file
@@ -96,6 +103,9 @@ fn main() -> ExitCode {
         Command::Guests(args) => operate::guests::run(args),
         Command::Feed(args) => operate::feed::order(args),
         Command::Changes(args) => operate::feed::print_changes(args),
+        Command::Get(args) => data::get::run(args),
+        Command::Export(args) => data::export::run(args),
+        Command::Import(args) => data::import::run(args),
         Command::Mend(args) => operate::mend::run(args),
         Command::Backup(args) => operate::backup::save(args),
         Command::Restore(args) => operate::backup::restore(args),

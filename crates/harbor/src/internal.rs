@@ -23,12 +23,10 @@ pub use crate::encoding::age::Age;
 pub use crate::encoding::database::{Database, REDIS_RESERVED};
 pub use crate::encoding::keys::REDIS_RECEIPTS;
 pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
-pub use crate::encoding::value_type::{TableTypes, ValueType};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use crate::net::Strangers;
 pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams, free_disk_bytes};
-pub use crate::records::{JsonQuery, JsonTable, SHARED_TYPES, SharedTypes, to_json};
 pub use crate::runtime::Pulse;
 pub use crate::users::{Login, Roster};
 pub use harbor_core::ObjectId;

@@ -93,7 +93,8 @@ pub mod internal;
 mod lines;
 mod net;
 mod os;
-mod records;
+#[doc(hidden)]
+pub mod records;
 mod runtime;
 pub mod tls;
 mod tree;

@@ -41,7 +41,7 @@ fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [St
 }
 
 /// Like `println!`, except that a reader who has had enough, such as `head`, is no cause for panic.
-fn show(text: impl std::fmt::Display) -> Result<()> {
+pub fn show(text: impl std::fmt::Display) -> Result<()> {
     show_part(format!("{text}\n").as_bytes())
 }
 

@@ -8,6 +8,7 @@ mod backup;
 mod clocks;
 mod cluster;
 mod compose;
+mod data;
 mod disks;
 mod embedded;
 mod feed;

@@ -5,7 +5,7 @@
 
 pub(crate) mod ageing;
 pub(crate) mod bad_objects;
-mod batches;
+pub(crate) mod batches;
 mod collector;
 mod connect;
 pub(crate) mod flush;

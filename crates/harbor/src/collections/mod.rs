@@ -9,8 +9,8 @@
 //! - Declaring the key helps while the collection is small. Once it is large, nearly every operation only reads the key,
 //!   and transactions that declare it as written take turns for nothing.
 //! - To delete or overwrite the key drops the whole collection, however large. Its memory comes back soon afterwards.
-//! - A transaction has [only so many](crate::MAX_PARTS) of those objects, so one can read about 30 MB of small items. Read more
-//!   in pages. An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.
+//! - A transaction has [only so many](crate::MAX_PARTS) of those objects, unless it only reads.
+//!   An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.
 
 mod handle;
 mod index_work;

@@ -9,6 +9,7 @@ use crate::error::Result;
 use crate::tree::{End, RawQueue, Touch};
 use harbor_core::client::Mode;
 use serde::{Serialize, de::DeserializeOwned};
+use std::borrow::Borrow;
 use std::fmt;
 use std::ops::{Bound, RangeBounds};
 
@@ -46,12 +47,17 @@ impl<T: Element> Queue<T> {
 
     /// Adds a last item.
     pub fn push_back(&self, tx: &mut Tx, item: &T) -> Result<()> {
-        self.push(tx, End::Back, item)
+        self.push(tx, End::Back, [item])
     }
 
     /// Adds a first item.
     pub fn push_front(&self, tx: &mut Tx, item: &T) -> Result<()> {
-        self.push(tx, End::Front, item)
+        self.push(tx, End::Front, [item])
+    }
+
+    /// Adds all these at the back, in a few trips however many they are.
+    pub fn extend(&self, tx: &mut Tx, items: impl IntoIterator<Item = impl Borrow<T>>) -> Result<()> {
+        self.push(tx, End::Back, items)
     }
 
     /// Removes the first item.
@@ -122,10 +128,14 @@ impl<T: Element> Queue<T> {
         self.handle.clear(tx)
     }
 
-    fn push(&self, tx: &mut Tx, end: End, item: &T) -> Result<()> {
-        let item = self.handle.encode(item, &self.upgrades)?;
+    fn push(&self, tx: &mut Tx, end: End, items: impl IntoIterator<Item = impl Borrow<T>>) -> Result<()> {
+        let items = items.into_iter().map(|item| self.handle.encode(item.borrow(), &self.upgrades));
+        let items = items.collect::<Result<Vec<_>>>()?;
+        if items.is_empty() {
+            return Ok(());
+        }
         let mut queue = self.open(tx, Mode::Write, Touch::End(end, Mode::Write))?;
-        queue.push(tx, end, &[item])?;
+        queue.push(tx, end, &items)?;
         self.handle.save(tx, queue.root())
     }
 

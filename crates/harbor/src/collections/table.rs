@@ -200,7 +200,7 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
 
 impl TableHandle {
     /// Fetches the root together with the parts that `foresee` names, if the table has been seen before.
-    pub(super) fn open(
+    pub(crate) fn open(
         &self,
         tx: &mut Tx,
         foresee: impl FnOnce(&RawTable) -> Vec<(PartId, Mode)>,

@@ -56,7 +56,7 @@ pub fn parse(json: &[u8]) -> Result<Value, String> {
 }
 
 /// Whether `json` is how `stored` is shown, but for the order of fields.
-pub(crate) fn shows(json: &Value, stored: &Value) -> bool {
+pub fn shows(json: &Value, stored: &Value) -> bool {
     let [json, stored] = [json, stored].map(|value| serde_json::to_value(AsJson(value)).ok());
     json == stored
 }

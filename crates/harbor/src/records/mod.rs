@@ -1,18 +1,27 @@
-//! Records and a table's rows as JSON, for clients that have no library. The form is the feed's.
+//! Records and a table's rows as JSON, for clients that have no library, and for exports and imports. The form is the feed's.
 //!
 //! Such a client may write only what conforms to a [type](ValueType) that a program has stored, so the program can read it.
 
+mod export;
+mod import;
+mod line;
+mod loading;
 mod shared_types;
 mod table;
 
+pub use crate::encoding::json::{shows, to_text};
+pub use crate::encoding::value_type::{Presence, RecordField, TableTypes, Trust, ValueType};
+pub use ciborium::Value;
+pub use export::Export;
+pub use import::{Import, Unfit};
+pub use line::{Definition, FileLine, Json};
+pub use loading::{Load, Pass};
 pub use shared_types::{SHARED_TYPES, SharedTypes};
-pub use table::{JsonQuery, JsonTable};
+pub use table::{JsonQuery, JsonTable, key_of};
 
 use crate::body::stack::with_room;
 use crate::collections::Item;
-use crate::encoding::value_type::{Trust, ValueType};
 use crate::encoding::{json, typed};
-use ciborium::Value;
 
 pub fn to_json(record: &Item) -> String {
     with_room(|| json::to_text(&record.to_value()))

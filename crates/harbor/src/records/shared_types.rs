@@ -50,7 +50,13 @@ impl SharedTypes {
             .unwrap_or_default())
     }
 
-    pub(super) fn of(&self, key: &[u8]) -> Option<&ValueType> {
+    pub fn read(harbor: &Harbor) -> Result<SharedTypes> {
+        let shared = Object::new(SHARED_TYPES);
+        Ok(harbor.transaction().reads([&shared]).run(move |tx| tx.get(&shared))?.unwrap_or_default())
+    }
+
+    /// The type of this key, if one is shared.
+    pub fn of(&self, key: &[u8]) -> Option<&ValueType> {
         self.0.iter().rfind(|(prefix, _)| key.starts_with(prefix.as_bytes())).map(|(_, of)| of)
     }
 

@@ -15,6 +15,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::LazyLock;
 
 static NOTHING_DECLARED: LazyLock<Declared> = LazyLock::new(Declared::default);
+const NO_KEY: &str = "a key is a string, an integer or a boolean, or a list of those";
 const NO_ROW: &str = "a row cannot be read";
 
 /// A table whose keys, rows and values are given and returned as the text of JSON.
@@ -115,7 +116,9 @@ impl<'a> JsonTable<'a> {
     }
 
     fn key_as(&self, of: &ValueType, json: &[u8], trust: Trust) -> Result<Vec<u8>> {
-        parse(json).and_then(|json| key_of(of, &json, trust)).map_err(|problem| self.refusal(problem))
+        let key =
+            parse(json).and_then(|json| key_of(of, &json, trust)).map_err(|problem| self.refusal(problem))?;
+        key.to_stored().filter(|_| !key.has_float()).ok_or_else(|| self.refusal(NO_KEY))
     }
 
     fn cbor(&self, json: &[u8]) -> Result<Vec<u8>> {
@@ -131,9 +134,8 @@ fn item(stored: &[u8]) -> Option<Item> {
     Item::parse(stored).map(|(kind, bytes)| Item { kind, bytes: bytes.into() })
 }
 
-/// The stored form of a row's key.
-pub(super) fn key_of(of: &ValueType, json: &Value, trust: Trust) -> Result<Vec<u8>, String> {
+/// The key of a row, or of a map's entry, for which this JSON stands.
+pub fn key_of(of: &ValueType, json: &Value, trust: Trust) -> Result<AnyKey, String> {
     let key = of.conform(json, None, trust).map_err(|problem| problem.replacen("`$", "`key", 1))?;
-    let stored = AnyKey::from_value(key).filter(|key| !key.has_float()).and_then(|key| key.to_stored());
-    Ok(stored.ok_or("a key is a string, an integer or a boolean, or a list of those")?)
+    Ok(AnyKey::from_value(key).ok_or(NO_KEY)?)
 }

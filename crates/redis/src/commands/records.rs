@@ -6,7 +6,7 @@ use crate::error::{Error, Outcome, SYNTAX, WRONG_TYPE};
 use crate::keyspace::{Entry, Keyspace, Kind, client_name};
 use crate::resp::{Arg, Reply};
 use harbor::collections::Item;
-use harbor::internal::{JsonQuery, JsonTable, SHARED_TYPES, SharedTypes, to_json};
+use harbor::records::{JsonQuery, JsonTable, SHARED_TYPES, SharedTypes, to_json};
 
 /// As in RedisJSON, `$` stands for a list of all that match, and `.` for the value itself.
 fn is_listed(path: &[u8]) -> Outcome<bool> {

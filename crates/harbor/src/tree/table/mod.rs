@@ -12,11 +12,13 @@ mod mending;
 mod select;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod upkeep;
 mod write;
 
 pub(crate) use mending::OldTable;
 pub(crate) use select::Selection;
+pub(crate) use trial::Trial;
 pub(crate) use upkeep::Backfill;
 pub(crate) use write::RowsWritten;
 
@@ -78,6 +80,10 @@ impl<'a> RawTable<'a> {
     /// The indexes that are ready.
     pub fn indexes(&self) -> Vec<Index> {
         self.schema.kept().filter(|it| it.state == IndexState::Ready).map(|it| it.index.clone()).collect()
+    }
+
+    pub fn keys_rise(&self) -> bool {
+        self.schema.prefixes(None).count() > 1
     }
 
     /// Of the program that made it, or last built its indexes.

@@ -55,9 +55,7 @@ impl RawTable<'_> {
         let (mut edits, mut written) = (Edits::default(), RowsWritten::default());
         let changed = std::iter::zip(rows, &olds).filter(|((_, new), old)| new.as_deref() != old.as_deref());
         for ((key, new), old) in changed.clone() {
-            if key.len() > MAX_INDEXED_BYTES {
-                return Err(self.refusal(format!("a row's key cannot have over {MAX_INDEXED_BYTES} bytes")));
-            }
+            check_key(key).map_err(|problem| self.refusal(problem))?;
             self.root().check_room(key.len() + new.as_ref().map_or(0, Vec::len))?;
             if old.is_some() != new.is_some() {
                 let entry = self.schema.entry_by_key(key);
@@ -146,6 +144,11 @@ impl Edits {
         self.new.insert(entry, value);
         Ok(())
     }
+}
+
+pub(super) fn check_key(key: &[u8]) -> Result<(), String> {
+    let fits = key.len() <= MAX_INDEXED_BYTES;
+    if fits { Ok(()) } else { Err(format!("a row's key cannot have over {MAX_INDEXED_BYTES} bytes")) }
 }
 
 fn duplicate(stored: &StoredIndex, entry: &[u8], values: [&[u8]; 2]) -> Error {

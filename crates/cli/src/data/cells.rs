@@ -1,0 +1,94 @@
+//! The cells of a CSV file as JSON, and back. A cell has no kind of its own, so its column's type says how to read it.
+
+use harbor::records::{Value, ValueType, to_text};
+
+/// A spreadsheet would run a cell that begins so, unless an apostrophe comes first.
+fn is_formula(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
+    let is_number = |rest: &str| rest.chars().all(|it| it.is_ascii_digit() || " .,-()".contains(it));
+    text.starts_with(['=', '@']) || text.strip_prefix(['+', '-']).is_some_and(|rest| !is_number(rest))
+}
+
+pub fn write(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::Text(text) if is_formula(text) => format!("'{text}"),
+        Value::Text(text) => text.clone(),
+        _ => to_text(value),
+    }
+}
+
+/// What fits none of its type's forms is text, which the type then refuses.
+pub fn read(of: &ValueType, cell: &str, has_decimal_comma: bool) -> Value {
+    let (types, word) = (of.alternatives(), cell.trim());
+    let takes_text = types.contains(&&ValueType::Text);
+    let as_other = |of: &&ValueType| match of {
+        ValueType::Null => (cell.is_empty() || !takes_text && is_blank(word)).then_some(Value::Null),
+        ValueType::Bool => match &word.to_lowercase()[..] {
+            "true" | "yes" | "1" => Some(true.into()),
+            "false" | "no" | "0" => Some(false.into()),
+            _ => None,
+        },
+        ValueType::Integer { .. } => {
+            // Three zeros may be a thousand.
+            let whole = word.strip_suffix(".0").or(word.strip_suffix(".00")).unwrap_or(word);
+            whole.parse::<i128>().ok().map(Value::from).or_else(|| compound(word))
+        }
+        ValueType::F32 | ValueType::Float => {
+            number(word, has_decimal_comma).map(Value::Float).or_else(|| compound(word))
+        }
+        ValueType::Any | ValueType::Json => serde_json::from_str(word).ok(),
+        ValueType::Text | ValueType::Names(_) | ValueType::Time(_) | ValueType::Date => None,
+        ValueType::Uuid | ValueType::Decimal => None,
+        _ => compound(word),
+    };
+    let text = if takes_text { cell } else { word };
+    let text = || text.strip_prefix('\'').filter(|rest| is_formula(rest)).unwrap_or(text).into();
+    types.iter().find_map(as_other).unwrap_or_else(text)
+}
+
+fn is_blank(word: &str) -> bool {
+    word.is_empty() || word.eq_ignore_ascii_case("null")
+}
+
+fn compound(word: &str) -> Option<Value> {
+    word.starts_with(['[', '{']).then(|| serde_json::from_str(word).ok()).flatten()
+}
+
+/// `None` for one such as 1,234, whose mark may part either thousands or decimals.
+fn number(word: &str, has_decimal_comma: bool) -> Option<f64> {
+    let may_be_thousands = |mark| {
+        let whole = word.trim_start_matches('-').split_once(mark).filter(|(_, rest)| rest.len() == 3);
+        whole.is_some_and(|(whole, _)| whole.len() <= 3 && !whole.starts_with('0'))
+    };
+    if has_decimal_comma && (may_be_thousands(',') || may_be_thousands('.')) {
+        return None;
+    }
+    let word = if has_decimal_comma { word.replace(',', ".") } else { word.into() };
+    word.parse().ok().filter(|it: &f64| it.is_finite())
+}
+
+/// The type of a column that no program has given one. It is text unless all its cells are plainly something else.
+pub fn infer<'a>(cells: impl Iterator<Item = &'a str> + Clone) -> ValueType {
+    let filled = cells.clone().filter(|cell| !cell.is_empty());
+    // "007" and "+47" are text, and so is what a float would round.
+    let is_number = |cell: &str| {
+        cell.len() <= 15 && !cell.contains(['e', 'E']) && cell.parse::<serde_json::Number>().is_ok()
+    };
+    let is_exact = |cell: &str| cell.parse::<serde_json::Number>().is_ok_and(|it| it.to_string() == cell);
+    let of = match () {
+        () if filled.clone().next().is_none() => return ValueType::Text,
+        () if filled.clone().all(|cell| cell.parse::<i64>().is_ok() && is_exact(cell)) => {
+            ValueType::Integer { min: None, max: None }
+        }
+        () if filled.clone().all(|cell| is_number(cell) || cell.contains('.') && is_exact(cell)) => {
+            ValueType::Float
+        }
+        () if filled.clone().all(|cell| ["true", "false"].contains(&&cell.to_lowercase()[..])) => {
+            ValueType::Bool
+        }
+        () if filled.clone().all(|cell| compound(cell).is_some()) => ValueType::Any,
+        () => return ValueType::Text,
+    };
+    if cells.clone().any(str::is_empty) { ValueType::Either(vec![ValueType::Null, of]) } else { of }
+}
