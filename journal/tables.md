@@ -82,10 +82,23 @@ A request that is lost is made again by a later writer. Redis's commands, proced
 Any split now leaves its pieces at most 70% full. After a bulk load they had been full, so that each next insert split one.
 
 ## Large queries
-A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may now also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
+A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
 
-**Any size was not built.** A run that [reads on](reading-on.md) may have to take a turn on all that it has read: if it meets an expired key, or its snapshot ends. Beyond what a turn holds it could only start over, with no bound on its retries.
-Larger tables are read in pages with `after`, or in one state with [`snapshot_of`](../docs/feed.md).
+**Beyond that it is a long read** (`member/long_reads.rs`). A run that [reads on](reading-on.md) keeps its pieces at its member, in case it must take a turn and compare them. A long read can never take one, so the member keeps nothing, and the run stands only if it ends in the snapshot in which it began.
+
+| Option | Verdict |
+|---|---|
+| Raise the limits | A turn, a packet and a member's event loop all go over the whole set |
+| Let any large read enter a snapshot at once | A body that reads thousands and then writes would lose runs that it keeps today |
+| Have the library submit it again | Each transaction would pay to keep its body and its callback for that |
+| **Begin again, where it would have been refused** | The usual path is as it was. A long read wastes one run, of 50,000 objects at most |
+
+We had feared unbounded retries. Each new snapshot counts as a retry, so the token comes as for any body, and under that it is refused.
+The library cannot know how many rows fit in a piece. So the member cuts each request to 4,096 objects, and to 64 once a piece has been refused for its bytes. The body asks again for the rest.
+A run that comes to write after all begins once more as an ordinary one, since the data may have shrunk, and only that way is a refusal a true read.
+Redis's bodies are left out, for their memory is the node's.
+
+A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. The random runs have none: one needs 64 MiB of values.
 
 A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer. Ten keys of 125,000 took 141 ms in Python, and all took 578. The aim was a tenth, and each page still waits for an epoch.
 

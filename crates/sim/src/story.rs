@@ -195,6 +195,7 @@ pub struct Txn {
     within: Option<Duration>,
     procedure: Option<ProcedureId>,
     is_unknown_to_hubs: bool,
+    may_read_long: bool,
     reads: Reads,
     /// When it stops waiting for a change, and commits with no writes.
     waits_until: Option<Time>,
@@ -326,6 +327,11 @@ impl Txn {
         Txn { bytes, ..self }
     }
 
+    /// As the library's bodies may, until they write.
+    pub fn reading_long(self) -> Txn {
+        Txn { may_read_long: true, ..self }
+    }
+
     fn padded(&self, number: i64) -> Value {
         let mut bytes = number.to_le_bytes().to_vec();
         bytes.resize(self.bytes.max(bytes.len()), 0xa5);
@@ -380,6 +386,10 @@ impl Body for Txn {
 
     fn within(&self) -> Option<Duration> {
         self.within
+    }
+
+    fn may_read_long(&self) -> bool {
+        self.may_read_long
     }
 
     fn procedure(&self) -> Option<ProcedureId> {

@@ -48,6 +48,7 @@ mod heartbeat;
 mod hold;
 mod hush;
 mod lease;
+mod long_reads;
 mod open_txns;
 mod opening;
 mod patience;

@@ -3,7 +3,7 @@
 use super::read_ahead::Walk;
 use crate::types::client::{Failure, Objects, Timeliness, Want};
 use crate::types::scan::ScanId;
-use crate::types::{ObjectId, Time};
+use crate::types::{Epoch, ObjectId, Time};
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -47,6 +47,9 @@ pub(super) struct RareTxn {
     pub other_wants: Option<Vec<Want>>,
     /// While it [reads on](super::reading_on): all that its run has been given, in no order.
     pub pieces: Option<Objects>,
+    pub long_read: Option<LongRead>,
+    /// Its long read has come to write, or to wait.
+    pub is_no_reader: bool,
     /// How it is to end once its record is acknowledged, if it is not to commit.
     pub refusal: Option<Failure>,
     /// It has run again for news of room. Whatever it hears after that is newer than itself.
@@ -83,6 +86,15 @@ pub(super) struct RareTxn {
     pub first_submitted: Option<Time>,
 }
 
+/// Of a transaction that has begun again as a [long read](super::long_reads).
+#[derive(Clone, Copy)]
+pub(super) struct LongRead {
+    /// The snapshot of the last piece that it has asked for.
+    pub as_of: Option<Epoch>,
+    /// How many objects it asks for at once.
+    pub piece: usize,
+}
+
 /// What keeps a transaction within the bound on retries. Each includes the one before.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Resort {
@@ -103,6 +115,8 @@ impl Usual for RareTxn {
     const USUAL: &RareTxn = &RareTxn {
         other_wants: None,
         pieces: None,
+        long_read: None,
+        is_no_reader: false,
         refusal: None,
         has_heard_of_room: false,
         is_cancelled: false,
@@ -131,6 +145,11 @@ pub(super) struct RareRun {
     pub needed: Vec<Want>,
     /// It was last handed a [piece](crate::types::client::Handing::Piece).
     pub was_supplied: bool,
+    /// Its last step was a [`Step::Read`](crate::types::client::Step::Read).
+    pub only_reads: bool,
+    /// It has asked for a piece of a [long read](super::long_reads), and for those may run so much longer.
+    pub is_long: bool,
+    pub extra_time: Duration,
     /// How often it has needed more than it had, other than by reading on.
     pub strays: u8,
     /// Its session has ended since it was last handed objects, which may then never have been durable.
@@ -179,6 +198,9 @@ impl Usual for RareRun {
     const USUAL: &RareRun = &RareRun {
         needed: Vec::new(),
         was_supplied: false,
+        only_reads: false,
+        is_long: false,
+        extra_time: Duration::ZERO,
         strays: 0,
         has_lost_session: false,
         is_outdated: false,

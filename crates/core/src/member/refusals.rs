@@ -29,6 +29,9 @@ impl LocalMember {
         if failure != Failure::TooLarge {
             return self.fail(cx, id, failure);
         }
+        if txn.reads_long() {
+            return self.ask_for_smaller_piece(cx, id);
+        }
         if txn.wants().len() == txn.place.declared.len() {
             // The record goes into no earlier epoch than the values that the hub has weighed.
             txn.do_without_turn(Hold::Nothing);

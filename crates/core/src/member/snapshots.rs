@@ -26,7 +26,8 @@ impl LocalMember {
         kept_as_of: Option<Epoch>,
     ) {
         // A hub that is cut off may still have pieces.
-        let is_piece = self.txns.get(ask.txn).is_some_and(|txn| txn.rare.pieces.is_some());
+        let is_piece =
+            self.txns.get(ask.txn).is_some_and(|txn| txn.rare.pieces.is_some() || txn.reads_long());
         if !is_piece {
             self.lease.note_progress();
         }
@@ -40,7 +41,11 @@ impl LocalMember {
         txn.trace.log += waited;
         let objects = txn.wants().iter().map(|want| want.object).zip(values).collect();
         txn.set_hold(Hold::Snapshot { objects, counted_bytes, kept_as_of });
-        if is_piece { self.take_piece(cx, ask.txn) } else { self.proceed(cx, ask.txn) }
+        match is_piece {
+            true if txn.reads_long() => self.take_long_piece(cx, ask.txn),
+            true => self.take_piece(cx, ask.txn),
+            false => self.proceed(cx, ask.txn),
+        }
     }
 
     #[inline(never)]

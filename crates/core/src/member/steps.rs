@@ -14,6 +14,10 @@ impl LocalMember {
         let id = run_id.txn;
         let Some(run) = self.run(run_id).filter(|run| matches!(run.state, RunState::Running)) else { return };
         run.book_time(cx);
+        run.rare.edit_if_set(|rare| rare.only_reads = false);
+        if let Step::Read { read, wants } = step {
+            (run.rare.edit().only_reads, step) = (true, Step::Need { read, wants });
+        }
         self.txns.note_stepped(id);
         let txn = &mut self.txns[id];
         let ran = txn.lap(cx.now);
@@ -26,6 +30,9 @@ impl LocalMember {
         }
         if txn.rare.begins_at.is_some() {
             self.leave_crowd(cx, id, Some(matches!(step, Step::Need { .. })));
+        }
+        if self.txns[id].rare.long_read.is_some() && self.read_long(cx, id, &step) {
+            return;
         }
         let txn = &self.txns[id];
         if txn.takes_snapshot() && txn.rare.strayed && self.read_on(cx, id, &mut step) {
@@ -76,7 +83,7 @@ impl LocalMember {
             Step::HeldUp { read } => {
                 (read, Vec::new(), RunState::Waits { until: Time::NEVER, is_held_up: true })
             }
-            Step::Finished { .. } => unreachable!("that is no pause"),
+            Step::Finished { .. } | Step::Read { .. } => unreachable!("that is no such pause"),
         };
         if is_outdated {
             self.start_over(cx, id);

@@ -106,7 +106,9 @@ impl LocalMember {
                 self.threadless.insert((run.id.since, txn.id));
             }
             let remedy: fn(&mut LocalMember, &mut Context, TxnId) = match run.state {
-                RunState::Queued | RunState::Running if run.spent > limit => LocalMember::stop,
+                RunState::Queued | RunState::Running if run.spent > limit + run.rare.extra_time => {
+                    LocalMember::stop
+                }
                 RunState::Queued if !run.has_begun && run.queued > txn.patience_for_thread(cx) => {
                     LocalMember::stand_aside
                 }

@@ -222,6 +222,9 @@ pub enum Thread {
 pub enum Step {
     /// It cannot go on without further objects.
     Need { read: Vec<ObjectId>, wants: Wants },
+    /// The same, for one that has written nothing. If that is more than a transaction may have, it is run again in a
+    /// snapshot, with no limit. A piece may then lack some of its `wants`, for which it must ask again.
+    Read { read: Vec<ObjectId>, wants: Wants },
     /// It has read nothing yet, and will write these of the objects that it was given. That is no discovery.
     Upgrade(Wants),
     /// These objects, which it was given, seem to have [ended](super::memory::Appraisal::ends). It takes them for writing,

@@ -76,6 +76,8 @@ pub enum Bug {
     AnswerAtWatermark,
     /// A home gives a reader that goes on in its snapshot the latest values.
     ReadOnInThePresent,
+    /// A long read that has lost its snapshot goes on in another.
+    ReadLongAcrossSnapshots,
     MixSnapshotWithTable,
     AnswerReaderEarly,
     AnswerFormerSession,

@@ -140,7 +140,7 @@ impl RunHandle {
             Step::Finished { .. } | Step::Confirm { .. } => {
                 (&self.stands_until, std::mem::take(&mut *self.timed.lock()))
             }
-            Step::Need { .. } => (&self.needs_until, Vec::new()),
+            Step::Need { .. } | Step::Read { .. } => (&self.needs_until, Vec::new()),
             _ => return Timeliness::ANY,
         };
         let stands_until = match until.swap(i64::MAX, Ordering::Relaxed) {

@@ -54,7 +54,8 @@ fn a_transaction_that_writes_nothing_may_read_more_keys() {
         })
     };
     assert_eq!(query(MAX_OBJECTS + harbor::MAX_PARTS, false).unwrap(), 7);
-    for too_many in [query(MAX_OBJECTS + 1, true), query(MAX_OBJECTS + harbor::MAX_PARTS + 100, false)] {
+    assert_eq!(query(3 * harbor::MAX_PARTS, false).unwrap(), 7);
+    for too_many in [query(MAX_OBJECTS + 1, true), query(MAX_OBJECTS + harbor::MAX_PARTS + 100, true)] {
         assert!(matches!(too_many, Err(Error::Failed(Failure::TooLarge))), "{too_many:?}");
     }
 }

@@ -62,6 +62,13 @@ fn large_objects_that_are_all_wanted_at_once_break_no_link() {
     for member in &members {
         burst(member, &all, check).into_iter().for_each(|(_, result)| result.unwrap());
     }
+    // Undeclared, they are a long read.
+    let all_at_once = |tx: &mut Tx| tx.prefetch((0..OBJECTS / 2).map(key), harbor::Mode::Read);
+    members[0]
+        .atomically(move |tx| {
+            all_at_once(tx).and_then(|()| (0..OBJECTS / 2).try_for_each(|it| check(tx, it)))
+        })
+        .unwrap();
     let whole = members[0].transaction().reads(all.iter().copied().map(key)).run(|_| Ok(()));
     assert!(matches!(whole, Err(Error::Failed(Failure::TooLarge))), "{whole:?}");
     assert_eq!(members[0].internal().view().unwrap().id, view.id);

@@ -282,3 +282,37 @@ fn a_full_cluster_refuses_rows_until_some_are_removed_or_the_table_is_cleared() 
     // Only if the collector reaches the rows do as many fit again.
     (0..rows).step_by(200).for_each(|first| eventually(|| add(first).is_ok()));
 }
+
+#[test]
+fn a_query_of_more_rows_than_a_turn_holds_sees_one_state_beside_writers() {
+    const ROWS: u32 = harbor::MAX_PARTS as u32 + 20_000;
+    let (cluster, yard) = (Cluster::start(3, |_, _| {}), Yard::new("yard").with_index(by_block()));
+    for first in (0..ROWS).step_by(10_000) {
+        let rows = move || (first..first + 10_000).map(|n| (n, Container { tonnes: 1.0, ..container(n) }));
+        on(&cluster.nodes[0], &yard, move |yard, tx| yard.extend(tx, rows())).unwrap();
+    }
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(std::sync::atomic::Ordering::Relaxed) {
+                let moves = [(fastrand::u32(..ROWS), 1.0), (fastrand::u32(..ROWS), -1.0)];
+                let shift = move |yard: &Yard, tx: &mut Tx| {
+                    moves.into_iter().try_for_each(|(key, more)| {
+                        let row = yard.get_for_update(tx, &key)?.unwrap();
+                        let (tonnes, departure) = (row.tonnes + more, row.departure + 5000);
+                        yard.insert(tx, &key, &Container { tonnes, departure, ..row }).map(drop)
+                    })
+                };
+                on(&cluster.nodes[1], &yard, shift).unwrap();
+            }
+        });
+        let found = on(&cluster.nodes[2], &yard, |yard, tx| yard.by("by block").rows(tx));
+        is_over.store(true, std::sync::atomic::Ordering::Relaxed);
+        let found = found.unwrap();
+        assert!(found.is_sorted_by_key(|(_, row)| (&row.block, row.departure)));
+        assert_eq!(
+            (found.len(), found.iter().map(|(_, row)| row.tonnes).sum()),
+            (ROWS as usize, f64::from(ROWS))
+        );
+    });
+}

@@ -21,6 +21,11 @@ pub trait Body: Sized {
         None
     }
 
+    /// Whether it only reads, and may read more than a transaction may have.
+    fn may_read_long(&self) -> bool {
+        false
+    }
+
     /// Must do the same again when it reads the same. It keeps whatever it wants to remember of its last run.
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing>;
 
@@ -360,7 +365,15 @@ impl<B: Body> Open<B> {
             Err(Missing(Lack::Change(at_most))) => (RunState::Working, Step::Wait { read, at_most }),
             Err(Missing(Lack::Object(want))) => {
                 let waiting = RunState::Waiting(seen(objects), Some(want.object));
-                (waiting, Step::Need { read, wants: Wants::from_elem(want, 1) })
+                let wants = Wants::from_elem(want, 1);
+                (
+                    waiting,
+                    if self.body.may_read_long() {
+                        Step::Read { read, wants }
+                    } else {
+                        Step::Need { read, wants }
+                    },
+                )
             }
             Err(Missing(Lack::Confirmation(writes))) => {
                 let is_written = |object| find(&writes, object).or(find(&run.overwritten, object)).is_some();

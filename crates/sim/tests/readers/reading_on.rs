@@ -84,6 +84,41 @@ fn a_reader_takes_a_new_snapshot_if_the_homes_run_out_of_room_or_the_view_ends()
     }
 }
 
+/// A sum of more bytes than a transaction may have. It has begun again as a long read, and is halfway.
+fn long_read(planted: Option<Bug>, body: fn(Txn) -> Txn) -> (Story, NodeId, Ticket) {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.planted = planted));
+    let (hub, member) = story.hub_and_member();
+    for name in accounts(ACCOUNTS).skip(1).take(70) {
+        story.commit(hub, txn().add(&name, 1).padded_to(1 << 20));
+    }
+    let ticket = story.submit(member, body(sum()));
+    story
+        .run_until("it is halfway", |story| story.reached(Rare::BodyReadsOnInSnapshot) > ACCOUNTS as u64 / 2);
+    (story, hub, ticket)
+}
+
+#[test]
+fn a_long_read_sees_one_state_though_its_snapshot_is_lost() {
+    let tell = |planted, ends_view| {
+        let (mut story, hub, sum) = long_read(planted, Txn::reading_long);
+        story.commit(hub, transfer());
+        if ends_view {
+            story.kill(hub);
+        }
+        result(&mut story, sum)
+    };
+    assert_eq!([tell(None, false), tell(None, true)], [(2, [0, 0]), (3, [-1, 1])]);
+    assert_eq!(tell(Some(Bug::ReadLongAcrossSnapshots), true).1, [0, 1]);
+}
+
+#[test]
+fn a_long_read_that_comes_to_write_is_too_large() {
+    let (mut story, _, sum) = long_read(None, |sum| sum.reading_long().add("total", 1));
+    story.run_until("it ends", |story| story.outcome(sum).is_some());
+    assert_eq!(story.outcome(sum), Some(harbor_sim::Outcome::Failed(harbor_core::client::Failure::TooLarge)));
+    story.expect("total", 0);
+}
+
 #[test]
 fn ten_times_the_discoveries_take_ten_times_the_work() {
     for (nodes, writes) in [(1, false), (1, true), (9, false), (9, true)] {
