@@ -7,6 +7,7 @@ Nobody keeps an index or a log by hand, so no writer can forget either.
 
 import random
 import tempfile
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -41,23 +42,28 @@ def block_of(stack: int) -> str:
     return f"B{stack % BLOCKS:02}"
 
 
-def fill_stacks(numbers: range, tx: Tx) -> None:
-    """With four containers each."""
-    rows = []
-    for number in numbers:
-        rng, ids = random.Random(number), [f"MSKU{4 * number + tier:07}" for tier in range(4)]
-        for id in ids:
+def ids_in(stack: int) -> list[str]:
+    return [f"MSKU{4 * stack + tier:07}" for tier in range(4)]
+
+
+def arrivals(stacks: int) -> Iterator[tuple[str, Container]]:
+    rng = random.Random(1)
+    for number in range(stacks):
+        for id in ids_in(number):
             vessel, departure = f"V{rng.randrange(VESSELS):03}", 1_800_000_000 + rng.randrange(10**6)
-            rows.append((id, Container(vessel, block_of(number), number, departure, rng.randrange(2, 30))))
-        tx.set(stack(number), ids)
-    YARD.extend(tx, rows)
+            yield id, Container(vessel, block_of(number), number, departure, rng.randrange(2, 30))
+
+
+def fill_stacks(numbers: range, tx: Tx) -> None:
+    for number in numbers:
+        tx.set(stack(number), ids_in(number))
 
 
 def load(node: Harbor, stacks: int) -> None:
-    """One batch at a time, since any two would want the same leaves of the indexes."""
-    for first in range(0, stacks, 1000):
-        numbers = range(first, min(first + 1000, stacks))
-        node.atomically(partial(fill_stacks, numbers), writes=map(stack, numbers))
+    batches = [range(first, min(first + 1000, stacks)) for first in range(0, stacks, 1000)]
+    node.load(YARD, arrivals(stacks))
+    for pending in [node.submit(partial(fill_stacks, it), writes=map(stack, it)) for it in batches]:
+        pending.wait()
 
 
 def move(source: int, target: int, tx: Tx) -> str | None:

@@ -21,7 +21,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from ._compare import SCALARS, field_getter, is_same
+from ._compare import SCALARS, field_getter, flat_copier, is_same
 from ._errors import EncodingError
 from ._models import dump, validate
 from ._native import AMBIGUOUS, Stored, may_have_stored
@@ -67,6 +67,31 @@ class Codec(Generic[T]):
             return written
         except Misfit as problem:
             raise self._error(problem) from None
+
+    def encode_all(self, values: Iterable[T]) -> list[Any]:
+        """`encode` of each, as it is when it comes. Flat records are copied, and one check then serves many."""
+        copy = None if self._upgrades else flat_copier(self._type)
+        encoded: list[Any] = []
+        records: list[Any] = []
+        for value in values:
+            record = copy and copy(value)
+            if records and (record is None or len(records) == _BATCH):
+                encoded += self._encode_flat(records)
+                records = []
+            if record is None:
+                encoded.append(self.encode(value))
+            else:
+                records.append(record)
+        return encoded + self._encode_flat(records) if records else encoded
+
+    def _encode_flat(self, records: list[Any]) -> list[Any]:
+        # Whatever is raised here is raised again below, for the first record that deserves it.
+        with suppress(Exception):
+            stored = Stored(to_plain(records))
+            backs = convert(stored.plain(), GenericAlias(list, self._type))
+            if [*map(vars, records)] == [*map(vars, backs)] and Stored(to_plain(backs)) == stored:
+                return stored.items()
+        return [*map(self.encode, records)]
 
     def decode(self, plain: Any) -> T:
         value: T

@@ -5,7 +5,7 @@ and logs only what it touches. Keep the handle: it remembers where things were, 
 """
 
 import operator
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Generic, TypeVar, overload
 
 from . import _native
@@ -26,7 +26,18 @@ class _Collection(Named):
         "a collection has no one value to get, set, delete or follow. Use its own methods; "
         "to wait for a change, read it in a body and call `tx.retry()`, as `Queue.take_front` does"
     )
-    _handle: _native.QueueHandle | _native.MapHandle
+    _handle: _native.QueueHandle | _native.MapHandle | _native.TableHandle
+
+    def clear(self, tx: Tx) -> None:
+        """Removes all items, however many, at the cost of one. A table keeps its indexes."""
+        self._ask(tx, "clear")
+
+    def _ask(self, tx: Tx, *request: object) -> Any:
+        return tx._ask("collection", self._handle, *request)
+
+
+class _Counted(_Collection):
+    __slots__ = ()
 
     def len(self, tx: Tx) -> int:
         """This conflicts with whoever adds or removes anything."""
@@ -36,15 +47,59 @@ class _Collection(Named):
         """This reads only the key, so it conflicts with nothing while the collection is large."""
         return bool(self._ask(tx, "is_empty"))
 
-    def clear(self, tx: Tx) -> None:
-        """Removes all items, however many, at the cost of one."""
-        self._ask(tx, "clear")
 
-    def _ask(self, tx: Tx, *request: object) -> Any:
-        return tx._ask("collection", self._handle, *request)
+class Keyed(_Collection, Generic[K, T]):
+    """What a map and a table share."""
+
+    __slots__ = ("_keys", "_values")
+    _keys: KeyCodec[K]
+    _values: Codec[T]
+
+    @overload
+    def get(self, tx: Tx, key: K, *, for_update: bool = False) -> T | None: ...
+    @overload
+    def get(self, tx: Tx, key: K, default: T, *, for_update: bool = False) -> T: ...
+    @overload
+    def get(self, tx: Tx, key: K, default: U, *, for_update: bool = False) -> T | U: ...
+    def get(self, tx: Tx, key: K, default: Any = None, *, for_update: bool = False) -> Any:
+        """`for_update` saves a trip if the body will go on to write the entry."""
+        # That gain was not measured for maps. It is off because readers of one entry would then
+        # queue. See journal/discovery.md, "Reading and then writing".
+        found = self._look_up(tx, "get_for_update" if for_update else "get", key)
+        return self._values.decode(found[0]) if found else default
+
+    def contains(self, tx: Tx, key: K) -> bool:
+        return bool(self._look_up(tx, "contains", key))
+
+    def _look_up(self, tx: Tx, request: str, key: K) -> Any:
+        return self._ask(tx, request, self._keys.encode(key))
+
+    def _encode_all(self, entries: Iterable[tuple[K, T]]) -> list[tuple[Any, Any]]:
+        if isinstance(entries, list) and len(entries) == 1:
+            return [(self._keys.encode(key), self._values.encode(value)) for key, value in entries]
+        keys = []
+
+        def values() -> Iterator[T]:
+            for key, value in as_pairs(entries):
+                keys.append(self._keys.encode(key))
+                yield value
+
+        encoded = self._values.encode_all(values())
+        return [*zip(keys, encoded)]
+
+    def _entries(self, found: list[Any]) -> list[tuple[K, T]]:
+        plain_keys, plain_values = [key for key, _ in found], [value for _, value in found]
+        keys, values = self._keys.decode_all(plain_keys), self._values.decode_all(plain_values)
+        return found if keys is plain_keys and values is plain_values else [*zip(keys, values)]
 
 
-class Queue(_Collection, Generic[T]):
+def as_pairs(entries: Iterable[tuple[K, T]]) -> Iterable[tuple[K, T]]:
+    if isinstance(entries, Mapping):
+        raise TypeError("`extend` takes pairs, as `load` does: give it the mapping's `items()`")
+    return entries
+
+
+class Queue(_Counted, Generic[T]):
     """A double-ended queue under a key, with items of a type that an `Object` could have. To Redis it is a list.
 
     `upgrade_from` and `or_unchecked` are as for an `Object`.
@@ -118,7 +173,7 @@ class Queue(_Collection, Generic[T]):
         return tx._all_or_nothing(lambda: [self._items.decode(item) for item in self._ask(tx, f"pop_{end}")])
 
 
-class Map(_Collection, Generic[K, T]):
+class Map(_Counted, Keyed[K, T]):
     """An ordered map under a key. Its keys are of `int`, `float`, `bool`, `str`, `bytes`, or tuples of those.
 
     If `keys` names them, they may also be of `datetime`, `date` and `UUID`. A time with a zone comes back in UTC.
@@ -129,7 +184,7 @@ class Map(_Collection, Generic[K, T]):
     just past the ints, or just before the floats.
     """
 
-    __slots__ = ("_keys", "_values")
+    __slots__ = ()
 
     @overload
     def __init__(
@@ -162,24 +217,8 @@ class Map(_Collection, Generic[K, T]):
     ) -> None:
         super().__init__(key)
         self._handle = _native.MapHandle(self.key)
-        self._keys: KeyCodec[K] = KeyCodec(self.key, keys)
-        self._values: Codec[T] = Codec(self.key, values, upgrade_from, or_unchecked)
-
-    @overload
-    def get(self, tx: Tx, key: K, *, for_update: bool = False) -> T | None: ...
-    @overload
-    def get(self, tx: Tx, key: K, default: T, *, for_update: bool = False) -> T: ...
-    @overload
-    def get(self, tx: Tx, key: K, default: U, *, for_update: bool = False) -> T | U: ...
-    def get(self, tx: Tx, key: K, default: Any = None, *, for_update: bool = False) -> Any:
-        """`for_update` saves a trip if the body will go on to write the entry."""
-        # That gain was not measured for maps. It is off because readers of one entry would then
-        # queue. See journal/discovery.md, "Reading and then writing".
-        found = self._look_up(tx, "get_for_update" if for_update else "get", key)
-        return self._values.decode(found[0]) if found else default
-
-    def contains(self, tx: Tx, key: K) -> bool:
-        return bool(self._look_up(tx, "contains", key))
+        self._keys = KeyCodec(self.key, keys)
+        self._values = Codec(self.key, values, upgrade_from, or_unchecked)
 
     def insert(self, tx: Tx, key: K, value: T) -> bool:
         """Adds or replaces an entry. Returns whether the key is new."""
@@ -190,12 +229,9 @@ class Map(_Collection, Generic[K, T]):
 
         It takes a few trips however many they are. A body may run again, so make any iterator within it.
         """
-        if isinstance(entries, Mapping):
-            raise TypeError("`extend` takes pairs: give it the mapping's `items()`")
-        encoded = [(self._keys.encode(key), self._values.encode(value)) for key, value in entries]
         # Of equal keys, the first gives the spelling and the last the value.
         merged: dict[Any, list[Any]] = {}
-        for plain, item in encoded:
+        for plain, item in self._encode_all(entries):
             merged.setdefault(order(plain), [plain, item])[1] = item
         pairs = [(plain, item) for plain, item in merged.values()]
 
@@ -251,11 +287,6 @@ class Map(_Collection, Generic[K, T]):
 
     def pop_last(self, tx: Tx) -> tuple[K, T] | None:
         return self._pop(tx, "last")
-
-    def _entries(self, found: list[Any]) -> list[tuple[K, T]]:
-        plain_keys, plain_values = [key for key, _ in found], [value for _, value in found]
-        keys, values = self._keys.decode_all(plain_keys), self._values.decode_all(plain_values)
-        return found if keys is plain_keys and values is plain_values else [*zip(keys, values)]
 
     def _insert(self, tx: Tx, plain: Any, item: Any) -> bool:
         return bool(self._ask(tx, "insert", plain, item)) and not self._join_twin(tx, plain, item)

@@ -8,7 +8,11 @@ import dataclasses
 import functools
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
+from datetime import date, datetime
+from decimal import Decimal
+from enum import Enum
 from typing import Any
+from uuid import UUID
 
 from ._models import is_model
 
@@ -35,6 +39,31 @@ def is_same(value: Any, back: Any) -> bool:
         is_alike = isinstance(back, (set, frozenset)) and _is_only_a(set, value)
         return is_alike and _partners(value, back) is not None
     return bool(value == back or (value != value and back != back))
+
+
+def flat_copier(kind: Any) -> Callable[[Any], Any] | None:
+    """For a dataclass, what copies a *flat* record, and gives `None` for any other value.
+
+    That is one with just its fields, all of which cannot change, and are the same if they are `==`.
+    """
+    if not isinstance(kind, type) or not dataclasses.is_dataclass(kind) or hasattr(kind, "__slots__"):
+        return None
+    names, known = (
+        {field.name for field in dataclasses.fields(kind)},
+        {*SCALARS, datetime, date, UUID, Decimal},
+    )
+
+    def copy(value: Any) -> Any:
+        if type(value) is not kind or (fields := value.__dict__).keys() != names:
+            return None
+        if not known.issuperset(map(type, fields.values())):
+            known.update(type(it) for it in fields.values() if isinstance(it, Enum))
+            return None
+        record = object.__new__(kind)
+        record.__dict__.update(fields)
+        return record
+
+    return copy
 
 
 def _are_same(values: list[Any], backs: list[Any]) -> bool:

@@ -19,9 +19,3 @@ def dump(value: Any) -> Any:
 def validate(kind: Any, plain: Any) -> Any:
     """`msgspec` refuses what this returns, unless it is of that type."""
     return kind.model_validate(plain) if is_model(kind) else plain
-
-
-def stored_fields(kind: Any) -> dict[str, Any]:
-    """The type of each field, by the name under which it is stored."""
-    fields = kind.model_fields.items()
-    return {field.serialization_alias or name: field.annotation for name, field in fields}

@@ -6,10 +6,12 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import islice
 from typing import Any, TypeVar, overload
 
 from . import _native, _process
 from ._codec import Codec, Upgrades
+from ._collections import as_pairs
 from ._errors import Unavailable
 from ._feed import Commits, PrefixSnapshot
 from ._messages import Subscriber
@@ -20,6 +22,7 @@ from ._tx import Body, Tx
 from ._types import describe
 from ._values import Key, Object, as_object, key_bytes, key_list
 
+K = TypeVar("K")
 T = TypeVar("T")
 
 
@@ -242,6 +245,18 @@ class Harbor:
         failure, writers keep the index but no query can use it, until this is called once more.
         """
         self._node.build_indexes(table._handle)
+
+    def load(self, table: Table[K, T], rows: Iterable[tuple[K, T]]) -> int:
+        """Adds or replaces any number of rows, in batches, and blocks until all are stored. Returns how many were new.
+
+        Each batch is atomic, and the load is not. If it fails, some rows stay, and it can be run again. It is quickest
+        with keys that rise. If the table is empty and the rows are over 10,000, its indexes that are not unique are
+        filled last, which is several times quicker. They answer no query until then, or if this process dies, until the
+        next `build_indexes` or load.
+        """
+        pairs = iter(as_pairs(rows))
+        batches = iter(lambda: table._encode_all(islice(pairs, _native.LOAD_BATCH)), [])
+        return self._node.load(table._handle, batches)
 
     def share_type(self, prefix: str, type: object) -> None:
         """Says that the keys with this prefix hold this type, so that Redis clients and `harbor import` may write them

@@ -1,11 +1,12 @@
 """Walking over all keys. The other end is `src/walks.rs`."""
 
 from collections.abc import AsyncIterator, Callable, Iterator
-from typing import Generic, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar, cast
 
 from . import _native
 from ._codec import Codec
 from ._errors import EncodingError
+from ._feed import Edit
 from ._results import wait, wait_async
 from ._values import Named
 
@@ -27,10 +28,26 @@ class Entry(Named, Generic[T]):
 
     @property
     def value(self) -> T:
-        """A copy of an object's value. Raises `EncodingError` if it does not fit the scan's type."""
-        if (kind := self._listed.kind()) != "object":
-            raise EncodingError(f"{self!r} is a {kind}, and a scan has only the values of objects")
-        return self._codec(self.key).decode(self._listed.plain())
+        """A copy of an object's value. Raises `EncodingError` if it does not fit the scan's type.
+
+        In a snapshot a collection has one too: a queue's `list`, a set's `set`, or else a `dict`. The type is its items'.
+        """
+        kind, codec = self._listed.kind(), self._codec(self.key)
+        if kind == "object":
+            return codec.decode(self._listed.plain())
+        if (found := self._listed.edits()) is None:
+            raise EncodingError(
+                f"{self!r} is a {kind}, and a scan has only the values of objects. Take a snapshot"
+            )
+        edits: list[Edit[T]] = [Edit(**fields, _codec=codec) for fields in found]
+        items: Any
+        if kind == "queue":
+            items = [item for edit in edits for item in edit.items]
+        elif kind == "set":
+            items = {edit.key for edit in edits}
+        else:
+            items = {edit.key: edit.score if kind == "sorted set" else edit.value for edit in edits}
+        return cast(T, items)
 
     @property
     def expires(self) -> float | None:

@@ -12,7 +12,7 @@ from msgspec import inspect
 
 from ._models import is_model
 
-PYDANTICS_TIMES = {
+_PYDANTICS_TIMES = {
     "AwareDatetime": True,
     "NaiveDatetime": False,
     "PastDatetime": None,
@@ -32,7 +32,7 @@ _SCALARS = {
     inspect.UUIDType: "uuid",
     inspect.DecimalType: "decimal",
     inspect.TimeType: {"checked": "text"},
-    inspect.TimeDeltaType: {"checked": "text"},
+    inspect.TimeDeltaType: {"checked": "duration"},
 }
 _BOUNDS = "ge", "gt", "le", "lt"
 _OTHER_RULES = "multiple_of", "min_length", "max_length", "pattern"
@@ -96,8 +96,8 @@ class _Describer:
                 return self._record(kind, outer)
             case inspect.CustomType() if is_model(kind.cls):
                 return self._model(kind.cls, outer)
-            case inspect.CustomType() if kind.cls.__name__ in PYDANTICS_TIMES:
-                has_zone = PYDANTICS_TIMES[kind.cls.__name__]
+            case inspect.CustomType() if kind.cls.__name__ in _PYDANTICS_TIMES:
+                has_zone = _PYDANTICS_TIMES[kind.cls.__name__]
                 return _checked_if(has_zone is None, self._time(has_zone))
         return _SCALARS.get(type(kind), _UNKNOWN)
 

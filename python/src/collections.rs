@@ -74,10 +74,7 @@ fn of_map<'py>(
 ) -> PyResult<Request> {
     let key = |index| to_key(from_python(&argument(index)?)?);
     let bound = |index| if argument(index)?.is_none() { Ok(None) } else { key(index).map(Some) };
-    let range = || {
-        let bounds = (bound(0)?.map_or(Unbounded, Included), bound(1)?.map_or(Unbounded, Excluded));
-        PyResult::Ok((bounds, at_most(argument(2)?)?))
-    };
+    let range = || PyResult::Ok((bounds(bound(0)?, bound(1)?), at_most(argument(2)?)?));
     match name {
         "get" => with(key(0)?, move |tx, key| map.get(tx, &key).map(list)),
         "get_for_update" => with(key(0)?, move |tx, key| map.get_for_update(tx, &key).map(list)),
@@ -107,7 +104,12 @@ pub fn pairs(pairs: &Bound<PyAny>) -> PyResult<Vec<(AnyKey, Value)>> {
     pairs.extract::<Vec<_>>()?.into_iter().map(pair).collect()
 }
 
-pub fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
+/// From the first, and below the second.
+pub fn bounds<T>(start: Option<T>, end: Option<T>) -> (std::ops::Bound<T>, std::ops::Bound<T>) {
+    (start.map_or(Unbounded, Included), end.map_or(Unbounded, Excluded))
+}
+
+fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
     Ok(limit.extract::<Option<usize>>()?.unwrap_or(usize::MAX))
 }
 

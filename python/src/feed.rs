@@ -158,7 +158,7 @@ fn of_changes<'py>(py: Python<'py>, changes: &[Change]) -> PyResult<Vec<Bound<'p
     changes.iter().map(of_change).collect()
 }
 
-fn of_edit<'py>(py: Python<'py>, edit: &Edit) -> PyResult<Bound<'py, PyDict>> {
+pub fn of_edit<'py>(py: Python<'py>, edit: &Edit) -> PyResult<Bound<'py, PyDict>> {
     let fields = PyDict::new(py);
     let set_key = |key: AnyKey| fields.set_item("key", key_to_python(py, key)?);
     let what = match edit {

@@ -43,6 +43,9 @@ mod native {
     #[pymodule_export]
     const AMBIGUOUS: &str = harbor::internal::AMBIGUOUS;
 
+    #[pymodule_export]
+    const LOAD_BATCH: usize = harbor::internal::LOAD_BATCH;
+
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
         crate::gil::locate();

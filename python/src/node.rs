@@ -2,6 +2,7 @@
 
 use crate::answers::{Answers, Source};
 use crate::body;
+use crate::collections::pairs;
 use crate::errors::to_exception;
 use crate::feed::{self, State};
 use crate::fork::{ParentOnly, UsageError, refuse_in_child, watch_for_forks};
@@ -10,7 +11,7 @@ use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::tables::TableHandle;
 use crate::values::{described, duration, from_python};
 use crate::walks::Walker;
-use harbor::internal::Mutex;
+use harbor::internal::{BackgroundLoad, Mutex};
 use harbor::{Config, Error, Failure, Harbor, NodeId, Object, QueuedStderr, Result};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -83,6 +84,28 @@ impl Node {
     fn drop_index(&self, py: Python, table: &TableHandle, index: String) -> PyResult<()> {
         let table = table.0.clone();
         self.on_thread(py, "harbor-index", move |harbor| harbor.drop_index(&table, &index))
+    }
+
+    /// Each batch is a list of encoded pairs. After Ctrl-C, those that it has been given are still stored.
+    fn load(&self, py: Python, table: &TableHandle, batches: &Bound<PyAny>) -> PyResult<usize> {
+        if is_in_body() {
+            return Err(to_exception(py, Error::Nested));
+        }
+        let (harbor, table) = (self.0.get()?, &table.0);
+        let load = blocking(py, || BackgroundLoad::start(harbor, table))?;
+        let add_all = || {
+            for batch in batches.try_iter()? {
+                let rows = pairs(&batch?)?;
+                if !blocking(py, || load.add(table, rows))? {
+                    break;
+                }
+                py.check_signals()?;
+            }
+            PyResult::Ok(())
+        };
+        let given = add_all();
+        let added = self.on_thread(py, "harbor-load", |_| load.end());
+        given.and(added)
     }
 
     fn share_type(&self, py: Python, prefix: String, of: &Bound<PyAny>) -> PyResult<()> {
@@ -163,12 +186,12 @@ impl Node {
 
 impl Node {
     /// Waits for work that may take long, and stays open to Ctrl-C.
-    fn on_thread(
+    fn on_thread<T: Send + 'static>(
         &self,
         py: Python,
         name: &str,
-        work: impl FnOnce(&Harbor) -> Result<()> + Send + 'static,
-    ) -> PyResult<()> {
+        work: impl FnOnce(&Harbor) -> Result<T> + Send + 'static,
+    ) -> PyResult<T> {
         if is_in_body() {
             return Err(to_exception(py, Error::Nested));
         }

@@ -24,6 +24,11 @@ impl Stored {
         to_python(py, &self.0)
     }
 
+    /// Of a list.
+    fn items(&self) -> Vec<Stored> {
+        self.0.as_array().into_iter().flatten().cloned().map(Stored).collect()
+    }
+
     /// How well `again` fits this, with 0 for exactly. It raises if `again` would not keep all of this.
     ///
     /// `sets` are those of its tuples that stand for sets.

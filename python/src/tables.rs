@@ -1,13 +1,14 @@
 //! [Requests](crate::requests) of a table: `("collection", handle, name, arguments...)`.
 
-use crate::collections::{at_most, count, pairs};
+use crate::collections::{bounds, count, pairs};
 use crate::requests::{Reply, Request, list, none, unknown, with};
 use crate::values::{described, from_python, to_key};
 use ciborium::Value;
 use harbor::collections::{AnyKey, Select};
+use harbor::records::TableTypes;
 use harbor::{Index, Table};
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use std::ops::Bound::{Excluded, Included, Unbounded};
 
 type Rows = Table<AnyKey, Value>;
 
@@ -25,17 +26,8 @@ struct Declared {
     times: Vec<String>,
 }
 
-/// A `harbor.Select`. Its values are keys unless it has an index. One that may be missing is a list of one or none.
-struct Query {
-    index: Option<String>,
-    equal: Vec<Value>,
-    start: Option<Value>,
-    end: Option<Value>,
-    prefix: Option<Value>,
-    after: Option<(AnyKey, Value)>,
-    limit: usize,
-    is_reversed: bool,
-}
+/// A `harbor.Select`: the name of each call, and its arguments. Each of those is a list, of one value or none.
+struct Query(Vec<(String, Vec<Vec<Value>>)>);
 
 #[pymethods]
 impl TableHandle {
@@ -46,10 +38,15 @@ impl TableHandle {
         rising_keys: bool,
         types: &Bound<PyAny>,
     ) -> PyResult<TableHandle> {
-        let table = indexes
-            .into_iter()
-            .map(Declared::index)
-            .fold(Table::new(key).with_types(described(types)?), Table::with_index);
+        let (types, indexes): (TableTypes, _) =
+            (described(types)?, Vec::from_iter(indexes.into_iter().map(Declared::index)));
+        if let Some(path) = indexes.iter().find_map(|index| index.unsortable_field(&types.rows)) {
+            return Err(PyTypeError::new_err(format!(
+                "an index cannot sort `{path}`: a Decimal, a timedelta, a set and a list of times are stored in no such \
+                 order. Index a number, such as the cents or the seconds"
+            )));
+        }
+        let table = indexes.into_iter().fold(Table::new(key).with_types(types), Table::with_index);
         Ok(TableHandle(if rising_keys { table.with_rising_keys() } else { table }))
     }
 }
@@ -84,10 +81,12 @@ pub fn parse<'py>(
         "extend" => with(pairs(&argument(0)?)?, move |tx, rows| table.extend(tx, rows).map(count)),
         "remove_all" => with(keys()?, move |tx, keys| table.remove_all(tx, keys).map(count)),
         "rows" => {
-            with(Query::parse(argument)?, move |tx, it| it.select(&table)?.rows(tx).map(Reply::Entries))
+            with(Query::parse(argument(0)?)?, move |tx, it| it.select(&table)?.rows(tx).map(Reply::Entries))
         }
-        "keys" => with(Query::parse(argument)?, move |tx, it| it.select(&table)?.keys(tx).map(Reply::Keys)),
-        "count" => with(Query::parse(argument)?, move |tx, it| it.select(&table)?.count(tx).map(count)),
+        "keys" => {
+            with(Query::parse(argument(0)?)?, move |tx, it| it.select(&table)?.keys(tx).map(Reply::Keys))
+        }
+        "count" => with(Query::parse(argument(0)?)?, move |tx, it| it.select(&table)?.count(tx).map(count)),
         "indexes" => with((), move |tx, ()| Ok(list(table.indexes(tx)?.iter().map(|it| it.name().into())))),
         "clear" => with((), move |tx, ()| table.clear(tx).map(none)),
         _ => unknown(name),
@@ -95,49 +94,36 @@ pub fn parse<'py>(
 }
 
 impl Query {
-    fn parse<'py>(argument: impl Fn(usize) -> PyResult<Bound<'py, PyAny>>) -> PyResult<Query> {
-        let values = |at| {
-            argument(at)?
-                .extract::<Vec<Bound<PyAny>>>()?
-                .iter()
-                .map(from_python)
-                .collect::<PyResult<Vec<_>>>()
+    fn parse(calls: Bound<PyAny>) -> PyResult<Query> {
+        let values =
+            |list: &Bound<PyAny>| list.extract::<Vec<Bound<PyAny>>>()?.iter().map(from_python).collect();
+        let call = |call: Vec<Bound<PyAny>>| {
+            Ok((call[0].extract()?, call[1..].iter().map(values).collect::<PyResult<_>>()?))
         };
-        Ok(Query {
-            index: argument(0)?.extract()?,
-            equal: values(1)?,
-            start: values(2)?.pop(),
-            end: values(3)?.pop(),
-            prefix: values(4)?.pop(),
-            after: pairs(&argument(5)?)?.pop(),
-            limit: at_most(argument(6)?)?,
-            is_reversed: argument(7)?.extract()?,
-        })
+        calls.extract::<Vec<_>>()?.into_iter().map(call).collect::<PyResult<_>>().map(Query)
     }
 
     fn select(self, table: &Rows) -> harbor::Result<Select<'_, AnyKey, Value>> {
         let key =
             |value| AnyKey::from_value(value).ok_or_else(|| harbor::Error::abort("that is not a row's key"));
-        let mut select = match (&self.index, self.prefix) {
-            (None, Some(prefix)) => table.prefix(&key(prefix)?),
-            (None, None) => {
-                let (start, end) = (self.start.map(key).transpose()?, self.end.map(key).transpose()?);
-                table.range((start.map_or(Unbounded, Included), end.map_or(Unbounded, Excluded)))
-            }
-            (Some(index), prefix) => {
-                let select = self.equal.iter().fold(table.by(index), Select::equal);
-                match prefix {
-                    Some(prefix) => select.prefix(prefix),
-                    None => select.range((
-                        self.start.map_or(Unbounded, Included),
-                        self.end.map_or(Unbounded, Excluded),
-                    )),
+        self.0.into_iter().try_fold(table.range(..), |select, (name, arguments)| {
+            let mut arguments = arguments.into_iter();
+            let first = arguments.next().unwrap_or_default();
+            let (one, other) = (first.first().cloned(), arguments.next().and_then(|mut it| it.pop()));
+            Ok(match (&name[..], one, other) {
+                ("key_range", start, end) => {
+                    table.range(bounds(start.map(key).transpose()?, end.map(key).transpose()?))
                 }
-            }
-        };
-        if let Some((key, row)) = &self.after {
-            select = select.after(key, row);
-        }
-        Ok(if self.is_reversed { select.rev() } else { select }.limit(self.limit))
+                ("key_prefix", Some(prefix), _) => table.prefix(&key(prefix)?),
+                ("by", Some(Value::Text(index)), _) => table.by(&index),
+                ("equal", ..) => first.iter().fold(select, Select::equal),
+                ("range", start, end) => select.range(bounds(start, end)),
+                ("prefix", Some(prefix), _) => select.prefix(prefix),
+                ("reverse", ..) => select.rev(),
+                ("limit", Some(rows), _) => select.limit(rows.deserialized().unwrap_or(usize::MAX)),
+                ("after", Some(last), Some(row)) => select.after(&key(last)?, &row),
+                _ => return Err(harbor::Error::abort(format!("a query's `{name}` cannot take that"))),
+            })
+        })
     }
 }

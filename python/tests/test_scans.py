@@ -9,7 +9,7 @@ import pytest
 from conftest import Spawn
 from local_cluster import write_cluster_file
 
-from harbor import EncodingError, Harbor, Map, Queue, Scan, Tx, Unavailable, UsageError
+from harbor import EncodingError, Harbor, Map, Queue, Scan, Table, Tx, Unavailable, UsageError
 
 # More than two pages.
 ACCOUNTS = [b"account:%05d" % number for number in range(9000)]
@@ -109,3 +109,29 @@ def test_a_scan_that_waits_for_its_cluster_yields_to_a_timeout_and_a_signal(
     """
     process = script(source, write_cluster_file(tmp_path, 3))
     assert process.communicate()[0] == "timed out\ninterrupted\n" and process.returncode == 0
+
+
+@pytest.mark.parametrize("count", [3, 3000])
+def test_a_snapshot_has_the_items_of_collections_as_they_were(node: Harbor, count: int) -> None:
+    slots, cranes, yard = (
+        Map("a:slots", tuple[str, int], int),
+        Queue("a:cranes", int),
+        Table("a:yard", int, int),
+    )
+    entries = {("B7", n): n for n in range(count)}
+
+    def fill(tx: Tx) -> None:
+        slots.extend(tx, entries.items())
+        Map("b:other").extend(tx, entries.items())
+        yard.extend(tx, [(n, n) for n in range(count) if count > 3])
+        for n in range(count):
+            cranes.push_back(tx, n)
+        tx.set("a:one", 1)
+
+    node.atomically(fill)
+    walk = iter(node.snapshot("a:", int))
+    first = next(walk)
+    node.atomically(lambda tx: (slots.insert(tx, ("B7", 0), -1), cranes.pop_front(tx), yard.remove(tx, 0)))
+    found: dict[bytes, object] = {entry.key: entry.value for entry in (first, *walk)}
+    rows = {b"a:yard": {n: n for n in range(count)}} if count > 3 else {}
+    assert found == {b"a:slots": entries, b"a:cranes": [*range(count)], b"a:one": 1, **rows}

@@ -3,11 +3,13 @@
 import enum
 import random
 import threading
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any
 
+import msgspec
 import pytest
 import yard as example
 
@@ -121,8 +123,8 @@ def test_what_a_table_refuses_is_explained_and_changes_nothing(node: Harbor) -> 
 
     node.atomically(body)
     assert node.atomically(yard.by("by seal").keys) == [*range(10)]
-    with pytest.raises(TypeError, match="then by one `range`"):
-        yard.by("by place").range("A").equal(1)
+    with pytest.raises(harbor.TableError, match="then by one `range`"):
+        node.atomically(yard.by("by place").range("A").equal(1).keys)
     with pytest.raises(TypeError, match="a list of fields"):
         Index("by seal", "seal")
 
@@ -171,3 +173,39 @@ def test_a_query_of_more_rows_than_a_transaction_has_keys(node: Harbor) -> None:
     for first in range(0, 12_000, 4000):
         node.atomically(lambda tx: numbers.extend(tx, [(n, {"n": -n}) for n in range(first, first + 4000)]))  # noqa: B023
     assert len(node.atomically(numbers.by("by n").rows, reads=[numbers])) == 12_000
+
+
+def test_a_load_fills_the_indexes_last_and_keeps_what_came_before_a_bad_row(party: Harbor) -> None:
+    yard = Table("yard", int, Container, indexes=INDEXES)
+    rows: list[tuple[int, Any]] = [(n, container(n)) for n in range(21_000)]
+    with pytest.raises(harbor.EncodingError):
+        party.load(yard, [*rows, (-1, replace(container(1), tonnes=2**53 + 1))])
+    assert party.atomically(yard.by("by due").rows) == rows[:20_000]
+    assert party.load(yard, iter(rows)) == 1000
+    assert party.atomically(yard.by("by state").keys) == [*range(21_000)]
+
+
+def test_many_rows_are_stored_just_as_one_at_a_time(node: Harbor) -> None:
+    @dataclass
+    class Flat:
+        tonnes: float
+        tier: int = 1
+
+    @dataclass
+    class Wider(Flat):
+        pass
+
+    table, older = Table("flat", int, Flat), msgspec.convert({"tonnes": 2.0}, Flat)
+    for odd in Flat(2), older, Flat(2.0):
+        node.atomically(lambda tx: table.extend(tx, [(0, Flat(1.5)), (1, odd)]))  # noqa: B023
+        assert repr(node.atomically(lambda tx: Table("flat").get(tx, 1))) == "{'tonnes': 2.0, 'tier': 1}"
+
+    def one_record_again(record: Flat) -> Iterator[tuple[int, Flat]]:
+        for record.tier in range(3):
+            yield record.tier, record
+
+    node.load(table, one_record_again(Flat(1.0)))
+    assert node.atomically(table.range().rows) == [(tier, Flat(1.0, tier)) for tier in range(3)]
+    for odd in Wider(2.0), Flat(2**53 + 1), Flat(1.0, True):
+        with pytest.raises(harbor.EncodingError):
+            node.atomically(lambda tx: table.extend(tx, [(0, Flat(1.5)), (1, odd)]))  # noqa: B023

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 pub use crate::api::ageing::SCRIPT_TERM;
 pub use crate::api::flush::Flushed;
+pub use crate::api::load::{BackgroundLoad, LOAD_BATCH};
 pub use crate::api::receipts::WITHHELD;
 pub use crate::api::stamp::{Stamp, Stamper};
 pub use crate::body::handle::RunHandle;

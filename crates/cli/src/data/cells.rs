@@ -39,7 +39,7 @@ pub fn read(of: &ValueType, cell: &str, has_decimal_comma: bool) -> Value {
         }
         ValueType::Any | ValueType::Json => serde_json::from_str(word).ok(),
         ValueType::Text | ValueType::Names(_) | ValueType::Time(_) | ValueType::Date => None,
-        ValueType::Uuid | ValueType::Decimal => None,
+        ValueType::Uuid | ValueType::Decimal | ValueType::Duration => None,
         _ => compound(word),
     };
     let text = if takes_text { cell } else { word };

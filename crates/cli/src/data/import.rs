@@ -27,9 +27,12 @@ pub struct ImportArgs {
     #[arg(long, conflicts_with = "table")]
     prefix: Option<String>,
     /// The column or field that has the key; several make a tuple. With JSON lines it says that each is a bare record
-    /// [default for CSV: `key`, or else the first]
+    /// [default for CSV: `key` or `id`, or else the first that is no field]
     #[arg(long, value_name = "COLUMN", value_delimiter = ',')]
     key: Vec<String>,
+    /// Leave out this column or field
+    #[arg(long, value_name = "COLUMN")]
+    skip: Vec<String>,
     /// [default: csv if FILE ends so, and otherwise jsonl]
     #[arg(long)]
     format: Option<FileFormat>,
@@ -112,7 +115,8 @@ impl<'a> Checking<'a> {
 
     /// Returns how it has read the columns, if no type has told it.
     fn add_sheet(&mut self, text: &str) -> Result<Option<String>> {
-        let sheet = Sheet::parse(text)?;
+        let mut sheet = Sheet::parse(text)?;
+        self.args.skip.iter().try_for_each(|name| sheet.skip(name))?;
         let mut types = self.types.clone().unwrap_or_default();
         if self.table.is_none() {
             ensure!(self.args.key.len() <= 1, "only a table's key can have several columns; give --table");
@@ -181,6 +185,7 @@ impl<'a> Checking<'a> {
     /// Its key's fields stay in it, unless its type lacks them.
     fn bare_record(&self, text: &str) -> Result<FileLine, String> {
         let mut fields = parse::<Value>(text)?.into_map().map_err(|_| "it is not a JSON object")?;
+        fields.retain(|(name, _)| !self.args.skip.iter().any(|it| name.as_text() == Some(it)));
         let field = |name: &String| {
             let found = fields.iter().find(|(field, _)| field.as_text() == Some(name));
             found

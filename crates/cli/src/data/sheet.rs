@@ -91,6 +91,15 @@ impl Sheet {
         Ok(Sheet { header, rows, has_decimal_comma: delimiter == b';' })
     }
 
+    /// Leaves out the column of this name.
+    pub fn skip(&mut self, name: &str) -> Result<()> {
+        let at = self.header.iter().position(|it| alike(it, name));
+        let at =
+            at.with_context(|| format!("--skip: there is no column {name:?}, only {:?}", self.header))?;
+        self.header[at].clear();
+        Ok(())
+    }
+
     /// The header, and a row for each line.
     pub fn records_of(lines: &[FileLine], types: &TableTypes) -> Result<Vec<StringRecord>> {
         let values = || lines.iter().filter_map(|line| Some(&line.value.as_ref()?.0));
@@ -143,7 +152,7 @@ impl Sheet {
         Ok(records)
     }
 
-    /// `keys` names the key's columns. With none, it is the one that is named so, or else the first.
+    /// `keys` names the key's columns. With none, it is `key` or `id`, or else the first that is no field.
     pub fn columns(&self, types: &TableTypes, keys: &[String]) -> Result<Columns> {
         let named = || self.header.iter().enumerate().filter(|(_, name)| !name.is_empty());
         if let Some((_, name)) = named().find(|(at, name)| self.header[..*at].contains(name)) {
@@ -160,7 +169,11 @@ impl Sheet {
             })
             .collect::<Result<Vec<_>>>()?;
         if keys.is_empty() {
-            keys.extend(KEY.into_iter().rev().find_map(find).or(named().next().map(|it| it.0)));
+            let is_no_field = |name: &str| {
+                fields_of(&types.rows).is_some_and(|all| !all.iter().any(|it| alike(&it.name, name)))
+            };
+            let usual = [KEY[1], KEY[0], "id"].into_iter().find_map(find);
+            keys.extend(usual.or(named().find(|it| is_no_field(it.1)).or(named().next()).map(|it| it.0)));
         }
         let typed = |at: usize, of: &ValueType| match is_open(of) {
             true => cells::infer(self.rows.iter().filter_map(|(_, row)| row.as_ref().ok()?.get(at))),
@@ -190,7 +203,7 @@ impl Sheet {
                     others.iter().find(|(at, _)| exact.is_none() && found.iter().all(|it| it.0 != *at))
                 {
                     bail!(
-                        "the column {name:?} is none of the fields {names:?}. The first row must be a header; --key names the key's column"
+                        "the column {name:?} is none of the fields {names:?}. The first row must be a header; --key names the key's column, and --skip leaves one out"
                     );
                 }
                 let is_lacking =

@@ -168,6 +168,7 @@ fn a_file_as_a_spreadsheet_saves_it_reads_like_a_clean_one() {
         |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
     for (contents, flags) in [
         (clean.into(), "--format csv"),
+        ("block,cargo,stops,net_tonnes,number,by\n007,Dry,[],2.5,Æ,me\n".into(), "--format csv --skip by"),
         ("\u{feff}The yard;;;\r\n;;;\r\nID;Block;Cargo;Seal;Net Tonnes;Stops;\r\nÆ;007;Dry ;;2,5;[];\r\n;;;;;;\r\n".into(), "--format csv"),
         (utf16(&clean.replace(',', "\t")), "--format csv"),
         (clean.replace(',', ", ").replace('\n', "\r").into(), "--format csv"),

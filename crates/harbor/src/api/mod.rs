@@ -14,6 +14,7 @@ mod handle;
 mod hush;
 mod indexes;
 pub mod inspect;
+pub(crate) mod load;
 mod local_node;
 mod lull;
 pub(crate) mod own_keys;

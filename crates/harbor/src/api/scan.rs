@@ -22,7 +22,7 @@ use harbor_core::scan::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
-pub(super) const SNAPSHOT_PAGE: usize = 4096;
+pub(crate) const SNAPSHOT_PAGE: usize = 4096;
 
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ pub(crate) enum Listing {
     /// A database's keys that have a value, expired or not. An expired one may have been renewed by a transaction that has yet
     /// to commit, so only another transaction can tell that it is gone.
     Values(Database),
+    /// Those of database 0, and the parts of all collections.
+    ValuesAndParts,
     /// Placeholders too, and those of every database.
     Stored,
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
@@ -114,6 +116,9 @@ impl Listing {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
             Listing::Values(database) => is_listed(database, key, envelope),
+            Listing::ValuesAndParts => {
+                is_listed(Database::SHARED, key, envelope) || crate::tree::PartId::of(key).is_some()
+            }
             Listing::Stored => !key.hidden,
             Listing::Backup => is_value && !OWN_KEYS.contains(&key),
             Listing::Everything => true,
@@ -300,7 +305,9 @@ impl Snapshot {
         }
         let scan = self.next.take()?;
         let page = match (&scan, self.listing) {
-            (Scan::Snapshot, Listing::Values(_)) => self.first_unexpired_page(count),
+            (Scan::Snapshot, Listing::Values(_) | Listing::ValuesAndParts) => {
+                self.first_unexpired_page(count)
+            }
             (&Scan::SnapshotFrom { cursor }, _) => self.page_from(cursor, count),
             _ => self.harbor.page(scan, count, self.listing),
         };

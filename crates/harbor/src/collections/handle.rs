@@ -7,9 +7,72 @@ use crate::encoding::keys::Key;
 use crate::encoding::ordered::{AnyKey, OrderedKey};
 use crate::encoding::typed::Upgrades;
 use crate::error::{Error, Result};
-use crate::tree::{Hints, PartId, Root, Touch};
+use crate::tree::{Changes, Hints, PartId, Root, Touch};
 use harbor_core::client::Mode;
+use std::borrow::Borrow;
+use std::ops::Bound;
 use std::sync::Arc;
+
+/// What each typed collection has beside its operations. It has the field `upgrades`, for its `$element`s.
+macro_rules! typed_collection {
+    ($name:ident<[$($key:ident)?] $element:ident>, $($handle:ident).+, $($others:ident),*) => {
+        impl<$($key,)? $element> $name<$($key,)? $element> {
+            /// For declaring keys of several types in one list.
+            pub fn key(&self) -> &[u8] {
+                &self.$($handle).+.key
+            }
+        }
+
+        impl<$($key,)? $element: crate::Storable> $name<$($key,)? $element> {
+            /// As [`Object::upgrade_from`](crate::Object::upgrade_from), for each value. An index sorts a row as it is stored.
+            #[must_use]
+            pub fn upgrade_from<Old: serde::Serialize + serde::de::DeserializeOwned>(
+                mut self,
+                upgrade: impl Fn(Old) -> crate::Upgraded<$element> + Send + Sync + 'static,
+            ) -> Self {
+                self.upgrades.add(upgrade);
+                self
+            }
+
+            /// As [`Object::or_unchecked`](crate::Object::or_unchecked), for each value.
+            #[must_use]
+            pub fn or_unchecked(mut self) -> Self {
+                self.upgrades.allow_unchecked();
+                self
+            }
+        }
+
+        impl<$($key,)? $element> AsRef<[u8]> for $name<$($key,)? $element> {
+            fn as_ref(&self) -> &[u8] {
+                self.key()
+            }
+        }
+
+        impl<$($key,)? $element> Clone for $name<$($key,)? $element> {
+            fn clone(&self) -> Self {
+                $name { upgrades: self.upgrades.clone(), $($others: Clone::clone(&self.$others)),* }
+            }
+        }
+
+        impl<$($key,)? $element> std::fmt::Debug for $name<$($key,)? $element> {
+            fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                write!(f, "{}(\"{}\")", stringify!($name), self.key().escape_ascii())
+            }
+        }
+    };
+}
+pub(super) use typed_collection;
+
+pub(super) fn encode_bound<V>(
+    bound: Bound<&V>,
+    encode: impl Fn(&V) -> Result<Vec<u8>>,
+) -> Result<Bound<Vec<u8>>> {
+    Ok(match bound {
+        Bound::Included(value) => Bound::Included(encode(value)?),
+        Bound::Excluded(value) => Bound::Excluded(encode(value)?),
+        Bound::Unbounded => Bound::Unbounded,
+    })
+}
 
 #[derive(Clone)]
 pub(super) struct CollectionHandle {
@@ -72,17 +135,41 @@ impl CollectionHandle {
     }
 
     pub fn encode_key(&self, key: &AnyKey) -> Result<Vec<u8>> {
+        // Python takes `14` and `14.0` for one key, and Rust for two.
+        if self.kind == Kind::Table && key.has_float() {
+            return Err(self.error("a row's key cannot hold a float"));
+        }
         key.to_stored().ok_or_else(|| self.error("a key holds a NaN, or is nested too deeply"))
     }
 
-    /// Before a key is stored so.
-    pub fn check_key<K: OrderedKey>(&self, key: &K, stored: &[u8]) -> Result<()> {
-        let reads_back = self.decode_key(stored).ok().as_ref() == Some(key);
-        if reads_back {
-            Ok(())
-        } else {
-            Err(self.error("a key would read back as another: make `from_key` undo `to_key`"))
+    /// Fails unless both would read back equal.
+    pub fn encode_entry<K: OrderedKey, V: Element>(
+        &self,
+        key: &K,
+        value: &V,
+        upgrades: &Upgrades<V>,
+    ) -> Result<(Vec<u8>, Vec<u8>)> {
+        let stored = self.encode_key(&key.to_key())?;
+        if self.decode_key(&stored).ok().as_ref() != Some(key) {
+            return Err(self.error("a key would read back as another: make `from_key` undo `to_key`"));
         }
+        Ok((stored, self.encode(value, upgrades)?))
+    }
+
+    /// Of equal keys, the last counts.
+    pub fn encode_entries<K: OrderedKey, V: Element>(
+        &self,
+        entries: impl IntoIterator<Item = impl Borrow<(K, V)>>,
+        upgrades: &Upgrades<V>,
+    ) -> Result<Changes> {
+        let encode = |(key, value): &(K, V)| {
+            self.encode_entry(key, value, upgrades).map(|(key, value)| (key, Some(value)))
+        };
+        let mut changes = Changes::new();
+        for entry in entries {
+            changes.extend([encode(entry.borrow())?]);
+        }
+        Ok(changes)
     }
 
     /// Refuses a key that would not name this entry again.

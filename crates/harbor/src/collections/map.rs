@@ -1,18 +1,16 @@
 //! The typed map.
 
-use super::handle::CollectionHandle;
+use super::handle::{CollectionHandle, encode_bound, typed_collection};
 use super::item::Element;
 use crate::body::Tx;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::ordered::OrderedKey;
-use crate::encoding::typed::{Storable, Upgraded, Upgrades};
+use crate::encoding::typed::Upgrades;
 use crate::error::Result;
-use crate::tree::{Changes, Direction, RawMap, Touch};
+use crate::tree::{Direction, RawMap, Touch};
 use harbor_core::client::Mode;
-use serde::{Serialize, de::DeserializeOwned};
 use std::borrow::Borrow;
-use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
@@ -53,11 +51,6 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         }
     }
 
-    /// For declaring keys of several types in one list.
-    pub fn key(&self) -> &[u8] {
-        &self.handle.key
-    }
-
     /// `None` if there is no such entry.
     pub fn get(&self, tx: &mut Tx, key: &K) -> Result<Option<V>> {
         self.stored(tx, key, Mode::Read)?.map(|value| self.handle.decode(&value, &self.upgrades)).transpose()
@@ -75,7 +68,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
 
     /// Adds or replaces an entry. Returns whether the key is new. Fails unless both would read back equal.
     pub fn insert(&self, tx: &mut Tx, key: &K, value: &V) -> Result<bool> {
-        let (key, value) = self.encode(key, value)?;
+        let (key, value) = self.handle.encode_entry(key, value, &self.upgrades)?;
         let mut map = self.open_to_write(tx, &key)?;
         let is_new = map.insert(tx, &key, &value)?.is_none();
         self.handle.save(tx, map.root()).map(|()| is_new)
@@ -99,12 +92,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         tx: &mut Tx,
         entries: impl IntoIterator<Item = impl Borrow<(K, V)>>,
     ) -> Result<usize> {
-        let mut changes = Changes::new();
-        for entry in entries {
-            let (key, value) = entry.borrow();
-            let (key, value) = self.encode(key, value)?;
-            changes.insert(key, Some(value));
-        }
+        let changes = self.handle.encode_entries(entries, &self.upgrades)?;
         let Some((first, _)) = changes.first_key_value() else { return Ok(0) };
         let mut map = self.open_to_write(tx, first)?;
         let added = map.change(tx, &changes)?.unsigned_abs();
@@ -180,13 +168,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         direction: Direction,
         limit: usize,
     ) -> Result<Vec<(K, V)>> {
-        let encode = |bound| -> Result<_> {
-            Ok(match bound {
-                Bound::Included(key) => Bound::Included(self.encode_key(key)?),
-                Bound::Excluded(key) => Bound::Excluded(self.encode_key(key)?),
-                Bound::Unbounded => Bound::Unbounded,
-            })
-        };
+        let encode = |bound| encode_bound(bound, |key| self.encode_key(key));
         let (start, end) = (encode(bounds.start_bound())?, encode(bounds.end_bound())?);
         let bounds = (start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice));
         let (near, unbounded) =
@@ -215,12 +197,6 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         self.open(tx, Mode::Write, &[Touch::Key(key, Mode::Write), Touch::Growth(key)])
     }
 
-    fn encode(&self, key: &K, value: &V) -> Result<(Vec<u8>, Vec<u8>)> {
-        let stored = self.encode_key(key)?;
-        self.handle.check_key(key, &stored)?;
-        Ok((stored, self.handle.encode(value, &self.upgrades)?))
-    }
-
     fn encode_key(&self, key: &K) -> Result<Vec<u8>> {
         self.handle.encode_key(&key.to_key())
     }
@@ -230,39 +206,4 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
     }
 }
 
-impl<K, V: Storable> Map<K, V> {
-    /// As [`Object::upgrade_from`](crate::Object::upgrade_from), for each value.
-    #[must_use]
-    pub fn upgrade_from<Old: Serialize + DeserializeOwned>(
-        mut self,
-        upgrade: impl Fn(Old) -> Upgraded<V> + Send + Sync + 'static,
-    ) -> Self {
-        self.upgrades.add(upgrade);
-        self
-    }
-
-    /// As [`Object::or_unchecked`](crate::Object::or_unchecked), for each value.
-    #[must_use]
-    pub fn or_unchecked(mut self) -> Self {
-        self.upgrades.allow_unchecked();
-        self
-    }
-}
-
-impl<K, V> AsRef<[u8]> for Map<K, V> {
-    fn as_ref(&self) -> &[u8] {
-        &self.handle.key
-    }
-}
-
-impl<K, V> Clone for Map<K, V> {
-    fn clone(&self) -> Map<K, V> {
-        Map { handle: self.handle.clone(), upgrades: self.upgrades.clone(), of: PhantomData }
-    }
-}
-
-impl<K, V> fmt::Debug for Map<K, V> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "Map(\"{}\")", self.handle.key.escape_ascii())
-    }
-}
+typed_collection!(Map<[K] V>, handle, handle, of);

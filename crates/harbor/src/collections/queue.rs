@@ -1,16 +1,14 @@
 //! The typed queue.
 
-use super::handle::CollectionHandle;
+use super::handle::{CollectionHandle, typed_collection};
 use super::item::Element;
 use crate::body::Tx;
 use crate::encoding::envelope::Kind;
-use crate::encoding::typed::{Storable, Upgraded, Upgrades};
+use crate::encoding::typed::Upgrades;
 use crate::error::Result;
 use crate::tree::{End, RawQueue, Touch};
 use harbor_core::client::Mode;
-use serde::{Serialize, de::DeserializeOwned};
 use std::borrow::Borrow;
-use std::fmt;
 use std::ops::{Bound, RangeBounds};
 
 /// A double-ended queue under a key. To Redis clients it is a list. See [the module](super) for what it costs.
@@ -38,11 +36,6 @@ impl<T: Element> Queue<T> {
     /// Names the queue under `key`. A missing key is an empty queue.
     pub fn new(key: impl AsRef<[u8]>) -> Queue<T> {
         Queue { handle: CollectionHandle::new(key.as_ref(), Kind::List), upgrades: Upgrades::NONE }
-    }
-
-    /// For declaring keys of several types in one list.
-    pub fn key(&self) -> &[u8] {
-        &self.handle.key
     }
 
     /// Adds a last item.
@@ -159,39 +152,4 @@ impl<T: Element> Queue<T> {
     }
 }
 
-impl<T: Storable> Queue<T> {
-    /// As [`Object::upgrade_from`](crate::Object::upgrade_from), for each item.
-    #[must_use]
-    pub fn upgrade_from<Old: Serialize + DeserializeOwned>(
-        mut self,
-        upgrade: impl Fn(Old) -> Upgraded<T> + Send + Sync + 'static,
-    ) -> Self {
-        self.upgrades.add(upgrade);
-        self
-    }
-
-    /// As [`Object::or_unchecked`](crate::Object::or_unchecked), for each item.
-    #[must_use]
-    pub fn or_unchecked(mut self) -> Self {
-        self.upgrades.allow_unchecked();
-        self
-    }
-}
-
-impl<T> AsRef<[u8]> for Queue<T> {
-    fn as_ref(&self) -> &[u8] {
-        &self.handle.key
-    }
-}
-
-impl<T> Clone for Queue<T> {
-    fn clone(&self) -> Queue<T> {
-        Queue { handle: self.handle.clone(), upgrades: self.upgrades.clone() }
-    }
-}
-
-impl<T> fmt::Debug for Queue<T> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "Queue(\"{}\")", self.handle.key.escape_ascii())
-    }
-}
+typed_collection!(Queue<[] T>, handle, handle);

@@ -1,5 +1,6 @@
 //! A query of a table.
 
+use super::handle::encode_bound;
 use super::item::Element;
 use super::table::Table;
 use crate::body::Tx;
@@ -53,7 +54,7 @@ impl<'a, K: OrderedKey, R: Element> Select<'a, K, R> {
     /// Only those whose next field is within `bounds`. No later field can be narrowed. `None` is less than any value.
     pub fn range<V: Serialize>(self, bounds: impl RangeBounds<V>) -> Self {
         let [from, to] =
-            [bounds.start_bound(), bounds.end_bound()].map(|it| encoded(it, |value| self.value(value)));
+            [bounds.start_bound(), bounds.end_bound()].map(|it| encode_bound(it, |value| self.value(value)));
         self.between(from, to)
     }
 
@@ -102,7 +103,7 @@ impl<'a, K: OrderedKey, R: Element> Select<'a, K, R> {
     }
 
     fn bounded(self, bounds: impl RangeBounds<K>, encode: impl Fn(&K) -> Result<Vec<u8>>) -> Self {
-        self.between(encoded(bounds.start_bound(), &encode), encoded(bounds.end_bound(), &encode))
+        self.between(encode_bound(bounds.start_bound(), &encode), encode_bound(bounds.end_bound(), &encode))
     }
 
     fn beginning(self, prefix: Result<Vec<u8>>) -> Self {
@@ -134,12 +135,4 @@ impl<'a, K: OrderedKey, R: Element> Select<'a, K, R> {
         let selection = self.selection.and_then(|mut selection| change(&mut selection).map(|()| selection));
         Select { selection, ..self }
     }
-}
-
-fn encoded<V>(bound: Bound<&V>, encode: impl Fn(&V) -> Result<Vec<u8>>) -> Result<Bound<Vec<u8>>> {
-    Ok(match bound {
-        Bound::Included(value) => Bound::Included(encode(value)?),
-        Bound::Excluded(value) => Bound::Excluded(encode(value)?),
-        Bound::Unbounded => Bound::Unbounded,
-    })
 }

@@ -1,20 +1,18 @@
 //! The typed table.
 
-use super::handle::CollectionHandle;
-use super::item::Element;
+use super::handle::{CollectionHandle, typed_collection};
+use super::item::{Element, Item};
 use crate::body::Tx;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
-use crate::encoding::ordered::OrderedKey;
-use crate::encoding::typed::{Storable, Upgraded, Upgrades};
+use crate::encoding::ordered::{AnyKey, OrderedKey};
+use crate::encoding::typed::Upgrades;
 use crate::encoding::value_type::TableTypes;
 use crate::error::Result;
-use crate::tree::table::{Declared, RawTable, RowsWritten, Selection};
+use crate::tree::table::{Declared, LoadStep, RawTable, RowsWritten, Selection};
 use crate::tree::{Changes, Index, PartId, Parts};
 use harbor_core::client::Mode;
-use serde::{Serialize, de::DeserializeOwned};
 use std::borrow::Borrow;
-use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -73,6 +71,7 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     /// A handle that declares a unique index refuses to write to a table that lacks it.
     #[must_use]
     pub fn with_index(mut self, index: Index) -> Self {
+        let index = index.for_rows(&self.untyped.declared.types().rows);
         Arc::make_mut(&mut self.untyped.declared).indexes.push(index);
         self
     }
@@ -90,11 +89,6 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     pub fn with_types(mut self, types: TableTypes) -> Self {
         Arc::make_mut(&mut self.untyped.declared).types = types.into();
         self
-    }
-
-    /// For declaring keys of several types in one list.
-    pub fn key(&self) -> &[u8] {
-        &self.untyped.handle.key
     }
 
     /// `None` if there is no such row.
@@ -131,13 +125,7 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     /// Inserts all of them or none, in a few trips however many they are. Returns how many of the keys are new. Rows may
     /// swap their values of a unique index.
     pub fn extend(&self, tx: &mut Tx, rows: impl IntoIterator<Item = impl Borrow<(K, R)>>) -> Result<usize> {
-        let mut changes = Changes::new();
-        for pair in rows {
-            let (key, row) = pair.borrow();
-            let (key, row) = self.encode(key, row)?;
-            changes.insert(key, Some(row));
-        }
-        Ok(self.untyped.write(tx, &changes)?.added)
+        Ok(self.untyped.write(tx, &self.encode_all(rows)?)?.added)
     }
 
     /// Returns the row. One that does not fit the type stays where it is.
@@ -180,17 +168,15 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     }
 
     pub(super) fn encode(&self, key: &K, row: &R) -> Result<(Vec<u8>, Vec<u8>)> {
-        let (handle, stored) = (&self.untyped.handle, self.encode_key(key)?);
-        handle.check_key(key, &stored)?;
-        Ok((stored, handle.encode(row, &self.upgrades)?))
+        self.untyped.handle.encode_entry(key, row, &self.upgrades)
     }
 
-    /// Python takes `14` and `14.0` for one key, and Rust for two.
+    pub(crate) fn encode_all(&self, rows: impl IntoIterator<Item = impl Borrow<(K, R)>>) -> Result<Changes> {
+        self.untyped.handle.encode_entries(rows, &self.upgrades)
+    }
+
     pub(super) fn encode_key(&self, key: &impl OrderedKey) -> Result<Vec<u8>> {
-        match key.to_key() {
-            key if key.has_float() => Err(self.untyped.handle.error("a row's key cannot hold a float")),
-            key => self.untyped.handle.encode_key(&key),
-        }
+        self.untyped.handle.encode_key(&key.to_key())
     }
 
     pub(super) fn decode(&self, row: &[u8]) -> Result<R> {
@@ -198,7 +184,20 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     }
 }
 
+impl<K, R> Table<K, R> {
+    /// The same table, with its rows as they are stored.
+    pub(crate) fn of_items(&self) -> Table<AnyKey, Item> {
+        Table { untyped: self.untyped.clone(), upgrades: Upgrades::NONE, of: PhantomData }
+    }
+}
+
 impl TableHandle {
+    pub(crate) fn load(&self, tx: &mut Tx, rows: &Changes, step: Option<LoadStep>) -> Result<RowsWritten> {
+        let mut table = self.open(tx, |_| Vec::new())?;
+        let written = table.load(tx, rows, step)?;
+        self.handle.save(tx, table.root()).map(|()| written)
+    }
+
     /// Fetches the root together with the parts that `foresee` names, if the table has been seen before.
     pub(crate) fn open(
         &self,
@@ -215,7 +214,7 @@ impl TableHandle {
     }
 
     /// For work that may change the root.
-    pub(super) fn change<T>(
+    pub(crate) fn change<T>(
         &self,
         tx: &mut Tx,
         work: impl FnOnce(&mut RawTable, &mut Tx) -> Result<T>,
@@ -255,39 +254,4 @@ impl TableHandle {
     }
 }
 
-impl<K, R: Storable> Table<K, R> {
-    /// As [`Object::upgrade_from`](crate::Object::upgrade_from), for each row. An index sorts a row as it is stored.
-    #[must_use]
-    pub fn upgrade_from<Old: Serialize + DeserializeOwned>(
-        mut self,
-        upgrade: impl Fn(Old) -> Upgraded<R> + Send + Sync + 'static,
-    ) -> Self {
-        self.upgrades.add(upgrade);
-        self
-    }
-
-    /// As [`Object::or_unchecked`](crate::Object::or_unchecked), for each row.
-    #[must_use]
-    pub fn or_unchecked(mut self) -> Self {
-        self.upgrades.allow_unchecked();
-        self
-    }
-}
-
-impl<K, R> AsRef<[u8]> for Table<K, R> {
-    fn as_ref(&self) -> &[u8] {
-        &self.untyped.handle.key
-    }
-}
-
-impl<K, R> Clone for Table<K, R> {
-    fn clone(&self) -> Table<K, R> {
-        Table { untyped: self.untyped.clone(), upgrades: self.upgrades.clone(), of: PhantomData }
-    }
-}
-
-impl<K, R> fmt::Debug for Table<K, R> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "Table(\"{}\")", self.as_ref().escape_ascii())
-    }
-}
+typed_collection!(Table<[K] R>, untyped.handle, untyped, of);

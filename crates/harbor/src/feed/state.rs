@@ -1,13 +1,17 @@
 //! One consistent state of a prefix, as the changes that would make it of nothing.
 
 use super::{Change, Position};
-use crate::api::scan::Listing;
+use crate::api::scan::{Listing, SNAPSHOT_PAGE};
 use crate::api::{Entry, Harbor, Snapshot};
 use crate::body::describe::describe_key;
 use crate::encoding::database::Database;
 use crate::error::Result;
 use crate::tree::{HeldParts, PartId, id_of};
 use std::collections::BTreeSet;
+
+/// How much a filtered walk may hold back, and what an entry costs beyond its key and value.
+const MOST_TRIED_BYTES: u64 = 16 << 20;
+const ENTRY_BYTES: u64 = 128;
 
 /// All the keys with a prefix at one [position](PrefixSnapshot::position), page by page. Each page blocks.
 ///
@@ -24,6 +28,8 @@ pub struct PrefixSnapshot {
     /// The roots of the large collections that it has met, and the ids of those that are not its own.
     roots: Vec<Entry>,
     foreign: BTreeSet<u64>,
+    /// Of all that it has met.
+    bytes: u64,
 }
 
 impl Harbor {
@@ -44,25 +50,50 @@ impl Harbor {
     /// # Ok::<(), harbor::Error>(())
     /// ```
     pub fn snapshot_of(&self, prefix: impl AsRef<[u8]>) -> Result<PrefixSnapshot> {
-        let mut snapshot = Snapshot::new(self, Listing::Backup);
-        Ok(PrefixSnapshot {
-            prefix: prefix.as_ref().into(),
-            position: snapshot.position()?,
-            snapshot,
-            parts: HeldParts::default(),
-            roots: Vec::new(),
-            foreign: BTreeSet::new(),
-        })
+        PrefixSnapshot::new(Snapshot::new(self, Listing::Backup), prefix.as_ref())
+    }
+
+    /// As [`Harbor::snapshot_by_prefix`], with the items of collections. The first changes are in the vector.
+    ///
+    /// Only a walk that is not filtered brings the parts of large collections. So it tries a filtered one first, and keeps
+    /// that if it soon ends with no such collection.
+    #[doc(hidden)]
+    pub fn snapshot_with_items(&self, prefix: &[u8]) -> Result<(Vec<Change>, PrefixSnapshot)> {
+        if !prefix.is_empty() {
+            let (mut filtered, mut changes) =
+                (PrefixSnapshot::new(self.snapshot_by_prefix(prefix), prefix)?, Vec::new());
+            while filtered.roots.is_empty() && filtered.bytes < MOST_TRIED_BYTES {
+                match filtered.next() {
+                    Some(page) => changes.extend(page?),
+                    None => return Ok((changes, filtered)),
+                }
+            }
+        }
+        Ok((Vec::new(), PrefixSnapshot::new(Snapshot::new(self, Listing::ValuesAndParts), prefix)?))
     }
 }
 
 impl PrefixSnapshot {
+    fn new(mut snapshot: Snapshot, prefix: &[u8]) -> Result<PrefixSnapshot> {
+        let (parts, roots, foreign, bytes) = Default::default();
+        Ok(PrefixSnapshot {
+            prefix: prefix.into(),
+            position: snapshot.position()?,
+            snapshot,
+            parts,
+            roots,
+            foreign,
+            bytes,
+        })
+    }
+
     /// It has every commit up to here, and none after.
     pub fn position(&self) -> Position {
         self.position
     }
 
     fn take(&mut self, entry: Entry, changes: &mut Vec<Change>) {
+        self.bytes += entry.size() + ENTRY_BYTES;
         let key = entry.as_key();
         let is_wanted =
             key.is_in(Database::SHARED) && key.name.starts_with(&self.prefix) && entry.envelope.has_value();
@@ -90,8 +121,16 @@ impl Iterator for PrefixSnapshot {
     type Item = Result<Vec<Change>>;
 
     fn next(&mut self) -> Option<Result<Vec<Change>>> {
+        self.next_page(SNAPSHOT_PAGE)
+    }
+}
+
+impl PrefixSnapshot {
+    /// As `next`, from about `count` entries.
+    #[doc(hidden)]
+    pub fn next_page(&mut self, count: usize) -> Option<Result<Vec<Change>>> {
         let mut changes = Vec::new();
-        match self.snapshot.next() {
+        match self.snapshot.next_page(count) {
             Some(Ok(entries)) => entries.into_iter().for_each(|entry| self.take(entry, &mut changes)),
             Some(Err(error)) => {
                 // Their parts have not all come.

@@ -120,7 +120,8 @@ impl Definition {
         let table = Table::<AnyKey, Item>::new(name);
         harbor.transaction().reads([name]).run(move |tx| {
             let table = table.untyped.open(tx, |_| Vec::new())?;
-            let (indexes, rising_keys, types) = (table.indexes(), table.keys_rise(), table.types().clone());
+            let (indexes, rising_keys, types) =
+                (table.all_indexes(), table.keys_rise(), table.types().clone());
             Ok(table.exists().then_some(Definition { indexes, rising_keys, types }))
         })
     }

@@ -2,6 +2,7 @@
 
 use crate::api::Harbor;
 use crate::api::batches::Batches;
+use crate::api::load::{LOAD_BATCH, Loader};
 use crate::body::Tx;
 use crate::collections::{AnyKey, Item, Map, Queue, Table};
 use crate::encoding::envelope::Envelope;
@@ -13,7 +14,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const KEYS_A_BATCH: usize = 1000;
-const ITEMS_A_BATCH: usize = 10_000;
 /// So many jobs run side by side. The batches of one collection would want the same leaves, and go one at a time.
 const THREADS: usize = 16;
 
@@ -116,15 +116,44 @@ impl LoadJob {
             (Destination::Table { is_new: true, table }, _) => harbor.build_indexes(table)?,
             _ => {}
         }
-        let mut batches = Batches::new(self.items.len(), ITEMS_A_BATCH);
-        while let Some(batch) = batches.current() {
-            let names = self.items[batch.clone()].iter().filter_map(|it| self.plain_key(it));
+        let mut loader = match &self.target {
+            Destination::Table { table, .. } if pass != Pass::Compare => {
+                Some(Loader::begin(harbor, table.clone(), self.items.len() > LOAD_BATCH)?)
+            }
+            _ => None,
+        };
+        let stored = self.in_batches(progress, |batch| {
+            let (job, items) = (self.clone(), &self.items[batch.clone()]);
+            if let (Some(loader), Destination::Table { table, .. }) = (&mut loader, &self.target) {
+                let compare = move |tx: &mut Tx| job.take(tx, batch.clone(), Pass::Compare);
+                return loader
+                    .write(table.encode_all(pairs(items))?, (pass == Pass::Add).then_some(compare))
+                    .map(drop);
+            }
+            let names = items.iter().filter_map(|it| self.plain_key(it));
             let transaction = match pass {
                 Pass::Compare => harbor.transaction().reads(names).reads([&self.name]),
                 _ => harbor.transaction().writes(names),
             };
-            let (job, range) = (self.clone(), batch.clone());
-            match transaction.run(move |tx| job.take(tx, range.clone(), pass)) {
+            transaction.run(move |tx| job.take(tx, batch.clone(), pass))
+        });
+        stored.and(loader.map_or(Ok(()), Loader::end))?;
+        let Some(expires) = self.expires.filter(|_| pass != Pass::Compare) else { return Ok(()) };
+        let name = self.name.clone();
+        harbor.atomically(move |tx| {
+            let Some((envelope, root)) = tx.get_stored(&name)? else { return Ok(()) };
+            tx.set_stored(&name, Some((Envelope { expires: Some(expires), mark: None, ..envelope }, &root)))
+        })
+    }
+
+    fn in_batches(
+        &self,
+        progress: &dyn Fn(usize),
+        mut run: impl FnMut(Range<usize>) -> Result<()>,
+    ) -> Result<()> {
+        let mut batches = Batches::new(self.items.len(), LOAD_BATCH);
+        while let Some(batch) = batches.current() {
+            match run(batch.clone()) {
                 Ok(()) => progress(batches.done()),
                 Err(Error::Failed(Failure::Unknown)) => {}
                 // Halving finds the line.
@@ -137,12 +166,7 @@ impl LoadJob {
                 Err(error) => return Err(error),
             }
         }
-        let Some(expires) = self.expires.filter(|_| pass != Pass::Compare) else { return Ok(()) };
-        let name = self.name.clone();
-        harbor.atomically(move |tx| {
-            let Some((envelope, root)) = tx.get_stored(&name)? else { return Ok(()) };
-            tx.set_stored(&name, Some((Envelope { expires: Some(expires), mark: None, ..envelope }, &root)))
-        })
+        Ok(())
     }
 
     fn plain_key<'a>(&self, wanted: &'a Wanted) -> Option<&'a [u8]> {
@@ -156,32 +180,23 @@ impl LoadJob {
     /// The body of one batch.
     fn take(&self, tx: &mut Tx, batch: Range<usize>, pass: Pass) -> Result<()> {
         let (start, items) = (batch.start, &self.items[batch.clone()]);
-        let pairs = || items.iter().map(|it| (it.key.clone(), it.item.clone()));
         let compare = |olds: Vec<Option<Item>>| {
             std::iter::zip(items, olds).try_for_each(|(it, old)| it.agrees_with(old))
         };
-        // Nearly always all are new, and then nothing need be compared.
-        let are_all_added = |tx: &mut Tx, extend: &dyn Fn(&mut Tx) -> Result<usize>| {
-            let is_done = pass != Pass::Compare && (extend(tx)? == items.len() || pass == Pass::Overwrite);
-            if !is_done {
-                tx.rollback();
-            }
-            Ok::<_, Error>(is_done)
-        };
-        let mut add = |extend: &dyn Fn(&mut Tx) -> Result<usize>, olds: &dyn Fn(&mut Tx) -> Result<_>| {
-            if are_all_added(tx, extend)? {
-                return Ok(());
-            }
-            compare(olds(tx)?)?;
-            if pass == Pass::Add { extend(tx).map(drop) } else { Ok(()) }
-        };
         match &self.target {
-            Destination::Table { table, .. } => {
-                add(&|tx| table.extend(tx, pairs()), &|tx| table.get_all(tx, items.iter().map(|it| &it.key)))
+            // Its loader writes.
+            Destination::Table { table, .. } => compare(table.get_all(tx, items.iter().map(|it| &it.key))?),
+            Destination::Map(map) => {
+                // Nearly always all are new, and then nothing need be compared.
+                if pass != Pass::Compare
+                    && (map.extend(tx, pairs(items))? == items.len() || pass == Pass::Overwrite)
+                {
+                    return Ok(());
+                }
+                tx.rollback();
+                compare(items.iter().map(|it| map.get(tx, &it.key)).collect::<Result<_>>()?)?;
+                if pass == Pass::Add { map.extend(tx, pairs(items)).map(drop) } else { Ok(()) }
             }
-            Destination::Map(map) => add(&|tx| map.extend(tx, pairs()), &|tx| {
-                items.iter().map(|it| map.get(tx, &it.key)).collect()
-            }),
             Destination::Queue(queue) => {
                 if pass == Pass::Overwrite && start == 0 {
                     queue.clear(tx)?;
@@ -202,6 +217,10 @@ impl LoadJob {
             }
         }
     }
+}
+
+fn pairs(items: &[Wanted]) -> impl Iterator<Item = (AnyKey, Item)> {
+    items.iter().map(|it| (it.key.clone(), it.item.clone()))
 }
 
 impl Wanted {

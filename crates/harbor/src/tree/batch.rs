@@ -83,6 +83,16 @@ impl RawMap {
         mode: Mode,
     ) -> Result<Vec<Option<Bytes>>> {
         self.prefetch(parts, keys, mode)?;
+        self.get_at_hand(parts, keys, mode)
+    }
+
+    /// The same for any map, once the way to those keys has been fetched.
+    pub(super) fn get_at_hand(
+        &self,
+        parts: &mut dyn Parts,
+        keys: &[Vec<u8>],
+        mode: Mode,
+    ) -> Result<Vec<Option<Bytes>>> {
         let (mut order, mut values) = (Vec::from_iter(keys.iter().zip(0..)), vec![None; keys.len()]);
         order.sort_unstable();
         for (_, leaf, group) in self.leaves_of(parts, &order, |(key, _)| key, mode)? {

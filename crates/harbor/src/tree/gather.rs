@@ -30,10 +30,10 @@ impl Tree {
     }
 
     /// All nodes on the way to these sorted keys, as far as the hints know.
-    pub fn hinted_paths(&self, mut keys: &[&[u8]]) -> Vec<(PartId, Mode)> {
+    pub fn hinted_paths(&self, mut keys: &[&[u8]], inner: Mode) -> Vec<(PartId, Mode)> {
         let (id, mut wanted) = (self.part(TOP).collection(), BTreeMap::new());
         while let Some(path) = keys.first().and_then(|key| self.guess(Target::Key(key))) {
-            wanted.extend(path.wanted(id, Mode::Read, Mode::Write));
+            wanted.extend(path.wanted(id, inner, Mode::Write));
             let high = path.fences().1;
             keys = &keys[keys.partition_point(|&key| high.is_empty() || key < high).max(1)..];
         }

@@ -56,4 +56,5 @@ pub(crate) use root::id_of;
 #[cfg(test)]
 pub(crate) use root::large_root;
 pub use root::{Root, copy, is_large, needs_parts};
+pub(crate) use schema::IndexEntry;
 pub use schema::{Index, MAX_INDEXED_BYTES, MAX_INDEXES};

@@ -62,6 +62,8 @@ pub(super) enum IndexState {
     Ready,
     /// Writers ignore it. Its number is taken until its entries are gone.
     Dropped,
+    /// A [load](super::table::LoadStep) has put off its entries. Its serial is then that load's next step.
+    Loading,
 }
 
 /// An index of a [`Table`](crate::Table), which sorts the rows by some of their fields.
@@ -109,7 +111,7 @@ impl Index {
     }
 
     /// Says that one of its fields holds a time as RFC 3339 text, as `chrono` and `jiff` write it. It is then sorted by the
-    /// instant, and not as text. A time without a zone counts as UTC.
+    /// instant, and not as text. A time without a zone counts as UTC. A field of one of `chrono`'s times is so already.
     ///
     /// # Panics
     /// If that is none of its fields.
@@ -121,6 +123,27 @@ impl Index {
             .expect("`time` takes one of the index's fields")
             .is_time = true;
         self
+    }
+
+    /// With each field that is a time in these rows among its times.
+    pub(crate) fn for_rows(mut self, rows: &ValueType) -> Index {
+        for field in &mut self.fields {
+            field.is_time |=
+                rows.at(&field.path).into_iter().flatten().any(|it| matches!(it, ValueType::Time(_)));
+        }
+        self
+    }
+
+    /// The path of a field of these rows whose equal values may be stored differently, or sort in the wrong order.
+    #[doc(hidden)]
+    pub fn unsortable_field(&self, rows: &ValueType) -> Option<&str> {
+        let mut paths = self.fields.iter().map(|field| &field.path[..]);
+        paths.find(|path| {
+            rows.at(path)
+                .into_iter()
+                .flatten()
+                .any(|it| !matches!(it, ValueType::Time(_)) && !it.sorts_as_stored())
+        })
     }
 
     /// Its name.
@@ -146,7 +169,7 @@ impl Index {
 }
 
 /// An entry of the tree.
-pub(super) type IndexEntry = (Vec<u8>, Vec<u8>);
+pub(crate) type IndexEntry = (Vec<u8>, Vec<u8>);
 
 impl Schema {
     pub(super) fn new(seed: (u64, u64), keys_rise: bool) -> Schema {

@@ -17,8 +17,10 @@ use crate::error::Result;
 use harbor_core::client::Mode;
 use std::sync::Arc;
 
-/// As a multiple of a leaf's usual size.
-const MOST_OVERFULL: usize = 4;
+/// As a multiple of a leaf's usual size. A split queues behind all of a busy leaf's writers, and each adds an entry.
+const MOST_OVERFULL: usize = 16;
+/// For a run that has asked for a split already, and so may be filling the leaf by itself.
+const MOST_OVERFULL_ALONE: usize = 4;
 /// The leaf may have grown by the time that it is split, and need so many more names.
 const SPARE_NAMES: u32 = 2;
 
@@ -31,7 +33,13 @@ impl Tree {
         key: &[u8],
         (old, new): (&Node, &Node),
     ) -> bool {
-        let is_modest = new.is_overfull(MAP_LEAF_BYTES) && !new.is_overfull(MOST_OVERFULL * MAP_LEAF_BYTES);
+        if !new.is_overfull(MAP_LEAF_BYTES) {
+            return false;
+        }
+        let is_modest = match parts.later_splits().is_some_and(|splits| splits.is_empty()) {
+            true => new.size() <= MOST_OVERFULL * MAP_LEAF_BYTES,
+            false => !new.is_overfull(MOST_OVERFULL_ALONE * MAP_LEAF_BYTES),
+        };
         // A leaf whose range has grown gets its new fences only by way of its parent.
         let (Shape::Plain, true, Some(_), Some(splits)) =
             (self.shape, is_modest && old.covers(key), path.steps.last(), parts.later_splits())

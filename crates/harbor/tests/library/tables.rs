@@ -316,3 +316,33 @@ fn a_query_of_more_rows_than_a_turn_holds_sees_one_state_beside_writers() {
         );
     });
 }
+
+#[test]
+fn a_load_leaves_the_indexes_right_whatever_happens_in_its_midst() {
+    let cluster = one_node();
+    let (node, yard) = (&cluster.nodes[0], yard());
+    let changed = || Container { block: "A".into(), ..container(7) };
+    let meddlers: [(&dyn Fn(), usize); 4] = [
+        (&|| {}, 21_000),
+        (&|| _ = on(node, &yard, move |yard, tx| yard.insert(tx, &7, &changed())).unwrap(), 21_000),
+        (&|| _ = on(node, &yard, |yard, tx| yard.remove(tx, &7)).unwrap(), 20_999),
+        (&|| node.build_indexes(&yard).unwrap(), 21_000),
+    ];
+    for (meddle, left) in meddlers {
+        on(node, &yard, |yard, tx| yard.clear(tx)).unwrap();
+        let rows = (0..21_000).map(|n| (n, container(n))).inspect(|&(n, _)| {
+            if n == 20_500 {
+                on(node, &yard, |yard, tx| yard.get(tx, &7)?.map_or_else(|| tx.retry(), Ok)).unwrap();
+                let by_block = on(node, &yard, |yard, tx| yard.by("by block").count(tx));
+                assert!(by_block.is_err_and(|error| error.to_string().contains("is not built yet")));
+                meddle();
+            }
+        });
+        assert_eq!(node.load(&yard, rows).unwrap(), 21_000);
+        assert_eq!(must_agree(node, "by block", |row| (row.block.clone(), row.departure)), left);
+    }
+    on(node, &yard, |yard, tx| yard.clear(tx)).unwrap();
+    let twice = (0..25_000).map(|n| (n, container(n % 24_000)));
+    assert!(matches!(node.load(&yard, twice), Err(Error::Duplicate { .. })));
+    assert_eq!(must_agree(node, "by block", |row| (row.block.clone(), row.departure)), 20_000);
+}

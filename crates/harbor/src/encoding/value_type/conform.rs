@@ -119,7 +119,7 @@ impl ValueType {
             (ValueType::Null, same @ Value::Null)
             | (ValueType::Bool, same @ Value::Bool(_))
             | (ValueType::Bytes, same @ Value::Bytes(_))
-            | (ValueType::Text, same @ Value::Text(_)) => Some(same.clone()),
+            | (ValueType::Text | ValueType::Duration, same @ Value::Text(_)) => Some(same.clone()),
             (_, Value::Text(text)) => self.spelled(text).map(Value::Text),
             _ => None,
         };

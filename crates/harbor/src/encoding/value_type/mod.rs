@@ -45,6 +45,8 @@ pub enum ValueType {
     Date,
     Uuid,
     Decimal,
+    /// Text too. It is always checked.
+    Duration,
     List(Box<ValueType>),
     Set(Box<ValueType>),
     Tuple(Vec<ValueType>),
@@ -147,6 +149,16 @@ impl ValueType {
         (!says_nothing).then_some(found)
     }
 
+    /// Whether the order of its stored form is that of its values.
+    pub(crate) fn sorts_as_stored(&self) -> bool {
+        self.alternatives().into_iter().all(|it| match it {
+            ValueType::Decimal | ValueType::Duration | ValueType::Set(_) | ValueType::Time(_) => false,
+            ValueType::List(of) => of.sorts_as_stored(),
+            ValueType::Tuple(types) => types.iter().all(ValueType::sorts_as_stored),
+            _ => true,
+        })
+    }
+
     /// A query's value as this type would store it. `None` if no value of the type could be compared with it.
     pub(crate) fn sought(&self, value: &Value, how: Sought) -> Option<Value> {
         let items = |pairs: &mut dyn Iterator<Item = (&ValueType, &Value)>| {
@@ -180,7 +192,7 @@ impl ValueType {
             | (ValueType::Null, Value::Null)
             | (ValueType::Bool, Value::Bool(_))
             | (ValueType::Bytes, Value::Bytes(_))
-            | (ValueType::Text, Value::Text(_)) => true,
+            | (ValueType::Text | ValueType::Duration, Value::Text(_)) => true,
             _ => false,
         };
         fits.then(|| value.clone())
@@ -189,7 +201,9 @@ impl ValueType {
     /// Its value that is nearest to nothing, such as `null`, 0 or the first variant. `None` if its program may refuse that.
     fn empty(&self) -> Option<Value> {
         Some(match self {
-            ValueType::Checked(_) | ValueType::Uuid | ValueType::Decimal => return None,
+            ValueType::Checked(_) | ValueType::Uuid | ValueType::Decimal | ValueType::Duration => {
+                return None;
+            }
             ValueType::Any | ValueType::Json | ValueType::Null => Value::Null,
             ValueType::Bool => false.into(),
             ValueType::Integer { .. } => 0.into(),
@@ -237,6 +251,7 @@ impl fmt::Display for ValueType {
             ValueType::Names(names) => write!(f, "one of {:.500}", format!("{names:?}")),
             ValueType::Time(spelling) => spelling.fmt(f),
             ValueType::Date => write!(f, r#"a date such as "2030-01-31""#),
+            ValueType::Duration => write!(f, r#"a duration such as "PT90S""#),
             ValueType::Uuid => write!(f, "a UUID"),
             ValueType::Decimal => write!(f, r#"a decimal number as a string, such as "12.50""#),
             ValueType::List(_) => write!(f, "a list"),

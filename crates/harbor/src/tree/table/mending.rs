@@ -11,6 +11,7 @@ use crate::tree::node::Node;
 use crate::tree::parts::{Parts, TOP, is_row_number};
 use crate::tree::root::{Root, schema_in};
 use crate::tree::schema::{IndexState, Schema};
+use harbor_core::client::Mode;
 use harbor_core::salvage::Moment;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -72,7 +73,7 @@ impl OldTable {
                 schema.entry(&index, key, row).is_ok_and(|it| edits.add(&index, it).is_ok())
             });
             index.state = if fits {
-                table.apply(new, edits).map(|()| IndexState::Ready)?
+                table.apply(new, edits, Mode::Read).map(|()| IndexState::Ready)?
             } else {
                 IndexState::Building
             };

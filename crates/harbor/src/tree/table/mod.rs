@@ -8,6 +8,7 @@
 //! Invariant: the tree has exactly the entries that [`Schema`] gives the rows. An index that is being built may lack some,
 //! and one that was dropped may have any. `journal/tables.md` has the reasons.
 
+mod load;
 mod mending;
 mod select;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod trial;
 mod upkeep;
 mod write;
 
+pub(crate) use load::LoadStep;
 pub(crate) use mending::OldTable;
 pub(crate) use select::Selection;
 pub(crate) use trial::Trial;
@@ -80,6 +82,11 @@ impl<'a> RawTable<'a> {
     /// The indexes that are ready.
     pub fn indexes(&self) -> Vec<Index> {
         self.schema.kept().filter(|it| it.state == IndexState::Ready).map(|it| it.index.clone()).collect()
+    }
+
+    /// Those that are not ready too.
+    pub fn all_indexes(&self) -> Vec<Index> {
+        self.schema.kept().map(|it| it.index.clone()).collect()
     }
 
     pub fn keys_rise(&self) -> bool {
@@ -187,7 +194,7 @@ impl<'a> RawTable<'a> {
 }
 
 impl Declared {
-    fn types(&self) -> &TableTypes {
+    pub fn types(&self) -> &TableTypes {
         self.types.get_or_init(|| self.describe.map(|describe| describe()).unwrap_or_default())
     }
 

@@ -66,11 +66,11 @@ impl RawTable<'_> {
 
     fn spans(&self, selection: &Selection, skips_stripe: bool) -> Result<Spans> {
         let index = selection.index.as_deref().map(|name| self.index(name)).transpose()?;
-        if let Some(stored) = index.filter(|stored| stored.state == IndexState::Building) {
+        if let Some(stored) = index.filter(|stored| stored.state != IndexState::Ready) {
             let name = &stored.index.name;
-            return Err(
-                self.refusal(format!("its index {name:?} is not built yet. `build_indexes` finishes that"))
-            );
+            return Err(self.refusal(format!(
+                "its index {name:?} is not built yet. If no load is under way, `build_indexes` finishes that"
+            )));
         }
         let (start, end) = self.bounds(index, selection).map_err(|problem| self.refusal(problem))?;
         let prefixes = self.schema.prefixes(index).filter(|&[_, stripe]| !skips_stripe || stripe != 1);

@@ -45,6 +45,7 @@ impl RawTable<'_> {
             self.found(parts, first)?;
         }
         self.take_declared_types()?;
+        self.interrupt_load()?;
         for index in &self.declared.indexes {
             if self.schema.named(&index.name).is_none() {
                 let mut schema = Schema::clone(&self.schema);
@@ -91,7 +92,7 @@ impl RawTable<'_> {
             edits
                 .add(index, self.schema.entry(index, key, &row).map_err(|problem| self.refusal(problem))?)?;
         }
-        self.apply(parts, edits)
+        self.apply(parts, edits, Mode::Read)
     }
 
     /// Once its last page is filled, the index is ready. If it cannot be built, it is dropped.
@@ -127,6 +128,10 @@ impl RawTable<'_> {
         self.tree.change(parts, &doomed.into_iter().map(|entry| (entry, None)).collect()).map(|_| true)
     }
 
+    pub(super) fn has_rows(&self, parts: &mut dyn Parts) -> Result<bool> {
+        Ok(!self.entries(parts, (&[BY_KEY], &[BY_KEY + 1]), 1)?.is_empty())
+    }
+
     /// The first entries within these bounds, stripe after stripe.
     fn entries(&self, parts: &mut dyn Parts, bounds: (&[u8], &[u8]), limit: usize) -> Result<Vec<Vec<u8>>> {
         let found =
@@ -143,12 +148,6 @@ impl RawTable<'_> {
     }
 
     fn set_state(&mut self, number: u8, state: IndexState) -> Result<()> {
-        let mut schema = Schema::clone(&self.schema);
-        schema
-            .indexes
-            .iter_mut()
-            .filter(|stored| stored.number == number)
-            .for_each(|stored| stored.state = state);
-        self.set_schema(schema)
+        self.change_indexes(|stored| stored.number == number, |stored| stored.state = state)
     }
 }

@@ -1,11 +1,12 @@
 //! Changing rows, and their entries with them.
 
 use super::RawTable;
+use crate::encoding::bytes::Bytes;
 use crate::error::{Error, Result};
 use crate::tree::batch::Changes;
 use crate::tree::gather::MOST_GUESSED;
 use crate::tree::parts::{PartId, Parts};
-use crate::tree::schema::{IndexEntry, MAX_INDEXED_BYTES, StoredIndex, key_in, shown};
+use crate::tree::schema::{IndexEntry, IndexState, MAX_INDEXED_BYTES, StoredIndex, key_in, shown};
 use harbor_core::client::Mode;
 use harbor_core::planted::Bug;
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ pub(crate) struct RowsWritten {
     pub removed: usize,
     /// Whether it has changed any entry of the tree.
     pub used_tree: bool,
+    /// If it was a step of a [load](super::LoadStep): the entries that it has not added.
+    pub put_off: Option<Vec<IndexEntry>>,
 }
 
 /// The entries that are to go, and those that are to come.
@@ -44,16 +47,29 @@ impl RawTable<'_> {
 
     /// Stores each row, or with `None` removes it. If any is refused, it writes nothing.
     pub fn write(&mut self, parts: &mut dyn Parts, rows: &Changes) -> Result<RowsWritten> {
-        // The program counts on these to refuse duplicates.
-        for index in self.declared.indexes.iter().filter(|index| index.is_unique) {
-            self.index(&index.name)?;
-        }
         if !self.exists() {
             self.schema = Arc::new(self.first_schema(parts)?);
         }
         let olds = self.get(parts, &Vec::from_iter(rows.keys()), Mode::Write)?;
-        let (mut edits, mut written) = (Edits::default(), RowsWritten::default());
-        let changed = std::iter::zip(rows, &olds).filter(|((_, new), old)| new.as_deref() != old.as_deref());
+        self.write_over(parts, rows, &olds, Mode::Read, false)
+    }
+
+    /// The same, given the old rows. The tree's inner nodes are fetched in the mode `inner`.
+    pub(super) fn write_over(
+        &mut self,
+        parts: &mut dyn Parts,
+        rows: &Changes,
+        olds: &[Option<Bytes>],
+        inner: Mode,
+        puts_off: bool,
+    ) -> Result<RowsWritten> {
+        // The program counts on these to refuse duplicates.
+        for index in self.declared.indexes.iter().filter(|index| index.is_unique) {
+            self.index(&index.name)?;
+        }
+        let mut edits = Edits::default();
+        let mut written = RowsWritten { put_off: puts_off.then(Vec::new), ..RowsWritten::default() };
+        let changed = std::iter::zip(rows, olds).filter(|((_, new), old)| new.as_deref() != old.as_deref());
         for ((key, new), old) in changed.clone() {
             check_key(key).map_err(|problem| self.refusal(problem))?;
             self.root().check_room(key.len() + new.as_ref().map_or(0, Vec::len))?;
@@ -72,7 +88,10 @@ impl RawTable<'_> {
                 let was = old.as_ref().and_then(|row| self.schema.entry(index, key, row).ok());
                 let is = new.as_ref().map(|row| self.schema.entry(index, key, row));
                 let is = is.transpose().map_err(|problem| self.refusal(problem))?;
-                if was != is {
+                if let Some(put_off) = written.put_off.as_mut().filter(|_| index.state == IndexState::Loading)
+                {
+                    put_off.extend(is);
+                } else if was != is {
                     edits
                         .gone
                         .extend(was.filter(|_| is.is_none() || !parts.has_planted(Bug::LeaveOldIndexEntry)));
@@ -85,9 +104,17 @@ impl RawTable<'_> {
             self.found(parts, (*self.schema).clone())?;
             parts.prefetch_new_parts(&self.foresee_rows(rows.keys(), Mode::Write))?;
         }
-        self.apply(parts, edits)?;
+        self.apply(parts, edits, inner)?;
+        if !puts_off && changed.clone().next().is_some() {
+            self.interrupt_load()?;
+        }
         if written.added > 0 && !self.schema.has_types() {
             self.take_declared_types()?;
+        }
+        // A load has yet to fetch those that are new.
+        if inner == Mode::Write {
+            parts
+                .prefetch_parts(&self.foresee_rows(changed.clone().map(|((key, _), _)| key), Mode::Write))?;
         }
         for ((key, new), _) in changed {
             let leaf = self.rows_beside(parts, key, Mode::Write)?;
@@ -100,7 +127,12 @@ impl RawTable<'_> {
     }
 
     /// It fails before it writes, if another row has a value of a unique index.
-    pub(super) fn apply(&mut self, parts: &mut dyn Parts, Edits { gone, new }: Edits) -> Result<()> {
+    pub(super) fn apply(
+        &mut self,
+        parts: &mut dyn Parts,
+        Edits { gone, new }: Edits,
+        inner: Mode,
+    ) -> Result<()> {
         let mut keys =
             Vec::from_iter(gone.iter().map(|(entry, _)| entry).chain(new.keys()).map(Vec::as_slice));
         if keys.is_empty() {
@@ -110,8 +142,7 @@ impl RawTable<'_> {
         if keys.len() <= MOST_GUESSED {
             self.tree.0.gather(parts, &keys)?;
         } else {
-            parts.prefetch_parts(&self.tree.0.hinted_paths(&keys))?;
-            self.tree.prefetch_paths(parts, &keys, Mode::Write)?;
+            self.fetch_paths(parts, &keys, inner)?;
         }
         let unique = |entry: &[u8]| self.schema.kept().find(|it| it.number == entry[0] && it.index.is_unique);
         let mut changes = Changes::new();
@@ -134,9 +165,19 @@ impl RawTable<'_> {
         }
         self.tree.change(parts, &changes).map(drop)
     }
+
+    /// The leaves of many sorted entries, for writing. Inner nodes that are only read take another trip if they change.
+    pub(super) fn fetch_paths(&self, parts: &mut dyn Parts, entries: &[&[u8]], inner: Mode) -> Result<()> {
+        parts.prefetch_parts(&self.tree.0.hinted_paths(entries, inner))?;
+        self.tree.prefetch_paths(parts, entries, Mode::Write)
+    }
 }
 
 impl Edits {
+    pub fn adding(entries: impl Iterator<Item = IndexEntry>) -> Edits {
+        Edits { gone: Vec::new(), new: entries.collect() }
+    }
+
     pub fn add(&mut self, index: &StoredIndex, (entry, value): IndexEntry) -> Result<()> {
         if let Some(other) = self.new.get(&entry).filter(|&other| *other != value) {
             return Err(duplicate(index, &entry, [other, &value]));
