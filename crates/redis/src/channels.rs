@@ -167,7 +167,7 @@ impl Channels {
     fn deliver(&self, Message { channel, value, position, .. }: &Message) -> usize {
         let mut sent = OVERHEAD;
         for (pattern, audience) in self.audiences.lock().of(channel) {
-            let json = (!value.kind.is_string()).then(|| harbor::internal::to_json(value));
+            let json = (!value.kind.is_string()).then(|| harbor::records::to_json(value));
             let payload = json.as_ref().map_or(&value.bytes[..], String::as_bytes);
             let words = match (pattern, channel.strip_prefix(SHARD)) {
                 (Some(pattern), _) => vec![b"pmessage", pattern, channel, payload],

@@ -4,6 +4,7 @@ use super::{Change, Commit, Edit, End};
 use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
 use crate::encoding::json::AsJson;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Number, Value, json};
 use std::io::Write;
 
