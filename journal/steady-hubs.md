@@ -35,14 +35,30 @@ Brackets have the share of time that the host stole, where it was over 1%. *Dura
 Where a row's first run was spoilt, the other columns are of its second. An epoch in each tick gains nothing while all members wake at once, and about 9 ms once they do not.
 Further exchanges gain nothing, since objects ride on the counts too. The simulator agrees with the last row to a millisecond.
 
+## Hurrying the slowest
+A hub could send a grant or an acknowledgement at once if its turn is among the oldest. We simulated a quarter of the job, with the code as built ([the switches](../experiments/log-path/many-machines.patch)).
+
+| | Waits | Wake-ups a commit |
+|---|--:|--:|
+| As built | 40.3 / 52.7 | 0.81 |
+| ... an urgent packet does not put off the tick | 40.2 / 52.3 | 0.85 |
+| ... nobody need be heard. Breaks a promise | 40.0 / 52.2 | 0.81 |
+| ... twelve looks | 39.4 / 52.0 | 0.86 |
+| The oldest tenth's grants go at once; their acknowledgements; both | 40.1 / 52.7; 39.4 / 51.1; 38.9 / 51.0 | 0.84; 0.84; 0.87 |
+| Both, for the oldest fifth | 37.6 / 49.0 | 0.93 |
+| **No hurrying, and a tick of 6.4 ms** | 36.5 / 48.9 | 0.92 |
+| Both for 15%, and a tick of 9; for 30%, and of 10 | 41.7 / 54.6; 42.8 / 56.3 | 0.80; 0.83 |
+
+For the same wake-ups a shorter tick does as well, so we did not build it.
+
 ## Who must be heard
-A hub counted a member of a store only once it had heard from it since the epoch was whole. That keeps hubs that are cut off from acknowledging. But a quorum is 500 of 600, so it took most of a tick.
+A hub counted a member of a store only once it had heard from it since the epoch was whole. That keeps hubs that are cut off from acknowledging. But a quorum is 550 of 600, so it took most of a tick.
 
 | Option | Verdict |
 |---|---|
 | Heard since the epoch began to arrive | The trials' rule. For some milliseconds after a cut, a hub could acknowledge what was submitted after it. Refused |
 | A second count, of those heard | One more field to add up |
-| **Each member that is heard speaks for 500 / 301 of them** | Each cell applies it alone, and any quorum then has a majority that was heard. With k = 1 it is the old rule |
+| **Each member that is heard speaks for 550 / 301 of them** | Each cell applies it alone, and any quorum then has a majority that was heard. With k = 1 it is the old rule |
 
 Writes never rested on this rule, and the model does not have it. A member that is spoken for must still have its bookmark, and a pack that is marked.
 
