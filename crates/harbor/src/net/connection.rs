@@ -2,9 +2,10 @@
 
 use super::frame;
 use super::greeting::{Challenge, Greeting, Hello, MAX_ADDRESS, MAX_GREETING, filed_at};
-use super::link::{LinkId, MAX_FRAME, PacketFrame, Route, Token, resting_capacity};
+use super::link::{LinkId, MAX_FRAME, Outbox, PacketFrame, Route, Token, resting_capacity};
+use super::sender::{Loan, Loans, Sender};
 use super::socket::Socket;
-use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, READ_AT_ONCE};
+use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, READ_AT_ONCE, SENDER};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
 use harbor_core::{Lane, LinkPath, Time};
@@ -31,9 +32,21 @@ pub(super) struct Connection {
     /// The start of a frame whose end has not come.
     backlog: Vec<u8>,
     pub blocked: bool,
+    loan: Option<Loan>,
 }
 
 impl Connection {
+    /// Returns how many bytes it has lent, or `None` if the loop must write for itself.
+    pub fn lend(&mut self, token: Token, outbox: &mut Outbox, loans: &mut Loans) -> Option<usize> {
+        if self.blocked || !self.greeted || !self.preamble.is_empty() {
+            return None;
+        }
+        if self.loan.is_none() {
+            self.loan = self.socket.plain_writer().map(Loan::new);
+        }
+        self.loan.as_ref()?.lend(token, outbox, loans)
+    }
+
     /// Until that comes we cannot say hello, and so can send no packet.
     fn awaits_challenge(&self) -> bool {
         self.our_challenge.is_some() && self.their_challenge.is_none()
@@ -68,6 +81,10 @@ impl Net {
                 }
             }
             return;
+        }
+        if token == SENDER {
+            let unfinished = self.sender.as_ref().map(Sender::take_unfinished);
+            return unfinished.into_iter().flatten().for_each(|token| self.write(now, token));
         }
         if token < FIRST_CONNECTION {
             return self.accept(now, (token - LISTENER) as usize);
@@ -107,6 +124,7 @@ impl Net {
             preamble,
             backlog: Vec::new(),
             blocked: false,
+            loan: None,
         };
         self.connections.insert(token, connection);
         self.timers.push(Reverse((now + GREETING_LIMIT, NetTimer::GreetingOverdue(token))));
@@ -155,6 +173,9 @@ impl Net {
             && connection.preamble.is_empty()
             && !connection.awaits_challenge()
         {
+            if let Some(loan) = &connection.loan {
+                self.traffic.bytes_sent -= loan.take_back(&mut link.outbox)? as u64;
+            }
             connection.socket.segment_bytes =
                 link.path.needs_small_segments(now, lane).then_some(LinkPath::SMALL_SEGMENT);
             while !blocked && link.outbox.has_ready() {

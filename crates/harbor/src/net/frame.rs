@@ -32,21 +32,21 @@ pub(crate) fn encode(out: &mut Vec<u8>, value: &impl Serialize, limit: usize) ->
 pub(crate) fn seal(head: &mut [u8], tail: &[u8], limit: usize) -> Result<(), BadFrame> {
     let (header, head) = head.split_at_mut(HEADER);
     let length = head.len() + tail.len();
-    if length > limit {
-        return Err(BadFrame::TooLong(length));
-    }
+    check_length(length, limit)?;
     header[..4].copy_from_slice(&(length as u32).to_le_bytes());
     header[4..].copy_from_slice(&checksum(head, tail));
     Ok(())
+}
+
+pub(super) fn check_length(payload: usize, limit: usize) -> Result<(), BadFrame> {
+    if payload > limit { Err(BadFrame::TooLong(payload)) } else { Ok(()) }
 }
 
 /// The payload of the first frame, if it is all there. The frame is `HEADER` bytes longer.
 pub(crate) fn decode(bytes: &[u8], limit: usize) -> Result<Option<&[u8]>, BadFrame> {
     let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
     let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize;
-    if length > limit {
-        return Err(BadFrame::TooLong(length));
-    }
+    check_length(length, limit)?;
     match rest.get(..length) {
         Some(payload) if checksum(payload, &[]) != header[4..] => Err(BadFrame::Checksum),
         payload => Ok(payload),

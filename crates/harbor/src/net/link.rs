@@ -108,8 +108,10 @@ pub(super) type SentAt = Option<Duration>;
 /// A packet on the wire. Its messages come last, so that they can leave from the buffer in which the core wrote them,
 /// and be read where they arrive.
 pub(super) struct PacketFrame {
-    pub head: Vec<u8>,
+    pub head: SmallVec<[u8; USUAL_HEAD]>,
     messages: Batch,
+    /// Whether its checksum is filled in. That is left until the kernel is about to read the same bytes.
+    is_sealed: bool,
 }
 
 impl PacketFrame {
@@ -118,8 +120,14 @@ impl PacketFrame {
         let mut head = Vec::with_capacity(USUAL_HEAD);
         head.extend_from_slice(&[0; frame::HEADER]);
         wire::append(&mut head, &(sent_at, &packet));
-        frame::seal(&mut head, &messages, MAX_FRAME)?;
-        Ok(PacketFrame { head, messages })
+        frame::check_length(head.len() - frame::HEADER + messages.len(), MAX_FRAME)?;
+        Ok(PacketFrame { head: head[..].into(), messages, is_sealed: false })
+    }
+
+    pub fn seal(&mut self) {
+        if !std::mem::replace(&mut self.is_sealed, true) {
+            frame::seal(&mut self.head, &self.messages, MAX_FRAME).expect("its length has been checked");
+        }
     }
 
     /// The packet shares the buffer.
@@ -167,12 +175,13 @@ impl Outbox {
     }
 
     /// What may leave, or as much of it as one write takes.
-    pub fn ready(&self) -> SmallVec<[IoSlice<'_>; 4]> {
+    pub fn ready(&mut self) -> SmallVec<[IoSlice<'_>; 4]> {
         let (mut slices, mut skip, mut left) = (SmallVec::new(), self.written, self.unwritten - self.held);
-        for frame in self.frames.iter().take(FRAMES_AT_ONCE) {
+        for frame in self.frames.iter_mut().take(FRAMES_AT_ONCE) {
             if left == 0 {
                 break;
             }
+            frame.seal();
             for piece in [&frame.head[..], &frame.messages] {
                 if skip < piece.len() {
                     slices.push(IoSlice::new(&piece[skip..]));
@@ -182,6 +191,31 @@ impl Outbox {
             }
         }
         slices
+    }
+
+    /// Moves what may leave to one that is empty, and returns its length.
+    pub fn move_ready_to(&mut self, other: &mut Outbox) -> usize {
+        (other.written, other.unwritten) = (std::mem::take(&mut self.written), self.unwritten - self.held);
+        let mut left = other.written + other.unwritten;
+        while let Some(frame) = self.frames.pop_front_if(|_| left > 0) {
+            left -= frame.len();
+            other.frames.push_back(frame);
+        }
+        self.unwritten = self.held;
+        other.unwritten
+    }
+
+    /// Undoes that for what the other has not written, and returns its length.
+    pub fn put_back(&mut self, other: &mut Outbox) -> usize {
+        if other.has_ready() {
+            self.written = std::mem::take(&mut other.written);
+            self.unwritten += other.unwritten;
+            std::mem::take(&mut other.frames)
+                .into_iter()
+                .rev()
+                .for_each(|frame| self.frames.push_front(frame));
+        }
+        std::mem::take(&mut other.unwritten)
     }
 
     pub fn consume(&mut self, count: usize) {

@@ -23,7 +23,7 @@ const SEGMENTS_AT_ONCE: usize = 256;
 const HANDSHAKE_SEGMENT: usize = 512;
 
 pub(crate) struct Socket {
-    stream: socket2::Socket,
+    stream: Arc<socket2::Socket>,
     tls: Option<Box<rustls::Connection>>,
     /// Has the session in place of `tls`, while another thread works on it.
     loan: Option<Arc<Mutex<Option<HandshakeStep>>>>,
@@ -31,6 +31,16 @@ pub(crate) struct Socket {
     tls_received: usize,
     /// The most bytes in a segment, unless that is left to the kernel.
     pub segment_bytes: Option<usize>,
+}
+
+/// By which another thread writes to a socket that has no TLS.
+pub(super) struct PlainWriter(Arc<socket2::Socket>);
+
+impl PlainWriter {
+    /// Returns how many bytes it took.
+    pub fn write(&self, pieces: &[IoSlice]) -> io::Result<usize> {
+        Ok(unless_blocked(Quiet(&self.0).write_vectored(pieces))?.unwrap_or(0))
+    }
 }
 
 /// One step of a handshake.
@@ -55,7 +65,12 @@ impl Socket {
     /// The session's handshake may be over already.
     pub fn adopt(stream: socket2::Socket, tls: Option<rustls::Connection>) -> io::Result<Socket> {
         transport::configure(&stream)?;
-        Ok(Socket { stream, tls: tls.map(Box::new), loan: None, tls_received: 0, segment_bytes: None })
+        let (stream, tls) = (Arc::new(stream), tls.map(Box::new));
+        Ok(Socket { stream, tls, loan: None, tls_received: 0, segment_bytes: None })
+    }
+
+    pub(super) fn plain_writer(&self) -> Option<PlainWriter> {
+        (self.tls.is_none() && self.loan.is_none()).then(|| PlainWriter(self.stream.clone()))
     }
 
     /// Whether a certificate, or the kernel, says who is at the other end.
@@ -118,7 +133,7 @@ impl Socket {
             return Ok(None);
         }
         let room = &mut scratch[..=MAX_HANDSHAKE.saturating_sub(self.tls_received)];
-        let count = count_read(self.stream.read(room))?;
+        let count = count_read((&*self.stream).read(room))?;
         let Some(session) = self.tls.take_if(|_| count > 0) else { return Ok(None) };
         self.tls_received += count;
         let step = HandshakeStep { session, received: room[..count].to_vec(), plain: Ok(Vec::new()) };

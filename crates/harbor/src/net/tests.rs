@@ -23,6 +23,10 @@ struct End {
 
 /// Each test has loopback addresses of its own, so a port stays free while its node is down.
 fn cluster() -> Config {
+    cluster_of(2)
+}
+
+fn cluster_of(nodes: u16) -> Config {
     static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(256..60_000).into());
     let [high, low] = NEXT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
     let node = |id| NodeConfig {
@@ -30,7 +34,7 @@ fn cluster() -> Config {
         site: id,
         ..NodeConfig::new(NodeId(id), "")
     };
-    let mut config = Config::new(vec![node(0), node(1)]);
+    let mut config = Config::new((0..nodes).map(node).collect());
     config.settings.local_sockets = Some(false);
     config
 }
@@ -46,6 +50,12 @@ fn both_kinds() -> [Config; 2] {
 fn packet(number: u64) -> Packet {
     postcard::from_bytes(&postcard::to_stdvec(&(Incarnation(number), 1u64, 1u8, 1u64, 0u64, 0u8)).unwrap())
         .unwrap()
+}
+
+fn frame_of(number: u64) -> Vec<u8> {
+    let mut frame = link::PacketFrame::new(packet(number), None).unwrap();
+    frame.seal();
+    frame.head.to_vec()
 }
 
 fn number(packet: &Packet) -> u64 {
@@ -190,6 +200,90 @@ fn messages_of_any_length_arrive_unchanged_and_no_later_read_overwrites_them() {
     }
 }
 
+/// A role holder that has been greeted by enough peers to have its sending thread write to them.
+fn role_holder_and_peers(is_local: bool) -> (End, Vec<End>) {
+    let mut config = cluster_of(2 + sender::FEWEST_WRITES as u16);
+    config.settings.local_sockets = Some(is_local);
+    let mut holder = End::new(&config, 0);
+    let mut peers = Vec::from_iter((1..config.nodes.len() as u16).map(|id| End::new(&config, id)));
+    for peer in &mut peers {
+        peer.net.send(Time(0), NodeId(0), packet(0), |_| None);
+        run_until(&mut holder, peer, |holder, peer| peer.was_greeted() && !holder.heard.is_empty());
+        holder.heard.clear();
+    }
+    holder.net.holds_role = true;
+    (holder, peers)
+}
+
+#[test]
+fn packets_arrive_whole_and_in_order_whichever_thread_writes_them_and_though_sockets_fill() {
+    for is_local in [false, true] {
+        let ((mut holder, mut peers), mut rng) =
+            (role_holder_and_peers(is_local), fastrand::Rng::with_seed(5));
+        let mut sent = vec![Vec::new(); peers.len()];
+        for round in 0..240 {
+            // Too few for the thread, now and then. The loop then writes behind it.
+            let count = if rng.u8(..3) == 0 { 2 } else { peers.len() };
+            for (peer, sent) in peers.iter().zip(&mut sent).take(count) {
+                let length = if round % 60 == 30 { 3 << 20 } else { rng.usize(1..2000) };
+                let (mut packet, mut messages) = (packet(round), vec![0; length]);
+                rng.fill(&mut messages);
+                *packet.batch_mut().unwrap() = messages[..].into();
+                holder.net.send(Time(0), peer.net.me.id, packet, |_| None);
+                sent.push(messages);
+            }
+            holder.net.flush(Time(0));
+            // In every other spell nothing follows the long packets, so only the thread can tell that some are left.
+            for (peer, sent) in peers.iter_mut().zip(&sent).filter(|_| round % 120 == 30 || round % 60 == 59)
+            {
+                run_until(&mut holder, peer, |_, peer| peer.batches.len() >= sent.len());
+            }
+        }
+        assert!(holder.net.sender.is_some() && holder.heard.is_empty());
+        assert!(
+            peers.iter().zip(&sent).all(|(peer, sent)| peer.batches.iter().map(|batch| &batch[..]).eq(sent))
+        );
+        let received = peers.iter().map(|peer| peer.net.traffic.bytes_received).sum::<u64>();
+        assert!(
+            (received - 10_000..=received).contains(&holder.net.traffic.bytes_sent),
+            "all but the greetings count"
+        );
+    }
+}
+
+#[test]
+fn a_write_that_fails_on_the_sending_thread_breaks_its_link_alone() {
+    let (mut holder, mut peers) = role_holder_and_peers(true);
+    let ids = Vec::from_iter(peers.iter().map(|peer| peer.net.me.id));
+    drop(peers.pop());
+    ids.iter().for_each(|&id| holder.net.send(Time(0), id, packet(1), |_| None));
+    holder.net.flush(Time(0));
+    // It hears from the thread, and from no socket.
+    let start = Instant::now();
+    while holder.net.events.is_empty() {
+        assert!(start.elapsed() < Duration::from_secs(30));
+        holder.net.ready(Time(0), SENDER, crate::os::READABLE);
+        std::thread::yield_now();
+    }
+    assert!(matches!(holder.net.events[..], [Event::Broken(peer, Lane::Data)] if Some(&peer) == ids.last()));
+    for peer in &mut peers {
+        run_until(&mut holder, peer, |_, peer| peer.heard == [Some(1)]);
+    }
+}
+
+#[test]
+fn what_a_node_has_flushed_leaves_though_it_stops_at_once() {
+    let (mut holder, mut peers) = role_holder_and_peers(true);
+    peers.iter().for_each(|peer| holder.net.send(Time(0), peer.net.me.id, packet(1), |_| None));
+    holder.net.flush(Time(0));
+    drop(holder);
+    let mut bystander = End::new(&cluster(), 0);
+    for peer in &mut peers {
+        run_until(&mut bystander, peer, |_, peer| peer.heard.contains(&None));
+        assert_eq!(peer.heard, [Some(1), None]);
+    }
+}
+
 #[test]
 fn neighbours_need_no_tcp_unless_either_end_insists() {
     let [tcp, mut local] = both_kinds();
@@ -238,7 +332,7 @@ fn a_link_whose_queue_overflows_breaks_and_is_dialled_afresh() {
     let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
     a.send(1);
     run_until(&mut a, &mut b, |a, b| b.heard == [Some(1)] && a.was_greeted());
-    let (lost, encoded) = (packet(2), link::PacketFrame::new(packet(2), None).unwrap().head);
+    let (lost, encoded) = (packet(2), frame_of(2));
     for _ in 0..link::MAX_QUEUE / encoded.len() {
         a.net.send(Time(0), NodeId(1), lost.clone(), |_| None);
     }
@@ -545,7 +639,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
             only_if_filed_at: None,
         };
         let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode();
-        bytes.extend(link::PacketFrame::new(packet(stream), None).unwrap().head);
+        bytes.extend(frame_of(stream));
         let damaged = rng.usize(..bytes.len());
         bytes[damaged] ^= rng.u8(1..);
         let mut caller = transport::dial_local(config.nodes[1].peer.as_ref().unwrap()).unwrap();
