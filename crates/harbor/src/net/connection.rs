@@ -1,50 +1,49 @@
 //! The life of one connection: opened, greeted, read and written, closed.
 
-use super::frame;
-use super::greeting::{Challenge, Greeting, Hello, MAX_ADDRESS, MAX_GREETING, filed_at};
-use super::link::{LinkId, MAX_FRAME, Outbox, PacketFrame, Route, Token, resting_capacity};
-use super::sender::{Loan, Loans, Sender};
-use super::socket::Socket;
-use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, READ_AT_ONCE, SENDER};
+use super::frame::BadFrame;
+use super::greeting::{Challenge, Greeting, Hello, MAX_ADDRESS, filed_at};
+use super::link::{LinkId, Outbox, Route, Token};
+use super::outlet::{Loan, Outlet};
+use super::pipe::{BELL, PipeReader};
+use super::sender::Sender;
+use super::socket::{Passed, Socket};
+use super::{FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, SENDER};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
 use harbor_core::{Lane, LinkPath, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
-/// How a TLS server's answer to plain text begins. It is too short to be parsed as a frame.
-const TLS_ALERT: [u8; 2] = [21, 3];
 
 pub(super) struct Connection {
     pub socket: Socket,
     /// Known from the start if we dialled, and otherwise from the greeting.
-    link: Option<LinkId>,
-    greeted: bool,
+    pub link: Option<LinkId>,
+    pub greeted: bool,
     /// What the other end's hello must answer, unless TLS or the kernel has authenticated it.
     our_challenge: Option<Challenge>,
     their_challenge: Option<Challenge>,
     /// What is left to write of our own greeting.
     preamble: Vec<u8>,
     /// The start of a frame whose end has not come.
-    backlog: Vec<u8>,
+    pub backlog: Vec<u8>,
     pub blocked: bool,
-    loan: Option<Loan>,
+    outlet: Option<Outlet>,
+    /// The one by which the other end sends.
+    pub pipe: Option<PipeReader>,
 }
 
 impl Connection {
-    /// Returns how many bytes it has lent, or `None` if the loop must write for itself.
-    pub fn lend(&mut self, token: Token, outbox: &mut Outbox, loans: &mut Loans) -> Option<usize> {
-        if self.blocked || !self.greeted || !self.preamble.is_empty() {
-            return None;
-        }
-        if self.loan.is_none() {
-            self.loan = self.socket.plain_writer().map(Loan::new);
-        }
-        self.loan.as_ref()?.lend(token, outbox, loans)
+    /// `None` if the loop must write for itself.
+    pub fn lend(&self, outbox: &mut Outbox) -> Option<Loan> {
+        self.outlet.as_ref().filter(|_| !self.blocked)?.lend(outbox)
+    }
+
+    /// Once the other end has said hello.
+    pub fn greeted_link(&self) -> Option<LinkId> {
+        self.link.filter(|_| self.greeted)
     }
 
     /// Until that comes we cannot say hello, and so can send no packet.
@@ -54,10 +53,16 @@ impl Connection {
 }
 
 /// Why a connection ends.
-enum Hangup {
+pub(super) enum Hangup {
     /// In the ordinary way of a peer that stops.
     Quietly,
     Because(String),
+}
+
+impl From<BadFrame> for Hangup {
+    fn from(error: BadFrame) -> Hangup {
+        Hangup::Because(error.to_string())
+    }
 }
 
 impl From<io::Error> for Hangup {
@@ -73,6 +78,9 @@ impl From<io::Error> for Hangup {
 impl Net {
     /// Serves an event from `epoll`.
     pub fn ready(&mut self, now: Time, token: Token, readiness: Readiness) {
+        if token & BELL != 0 {
+            return self.hear_bell(now, token ^ BELL);
+        }
         if token == HANDSHAKES {
             for token in self.handshakes.take_done() {
                 match self.end_handshake_step(now, token) {
@@ -124,7 +132,8 @@ impl Net {
             preamble,
             backlog: Vec::new(),
             blocked: false,
-            loan: None,
+            outlet: None,
+            pipe: None,
         };
         self.connections.insert(token, connection);
         self.timers.push(Reverse((now + GREETING_LIMIT, NetTimer::GreetingOverdue(token))));
@@ -156,7 +165,7 @@ impl Net {
     }
 
     #[cold]
-    fn note_error(&mut self, now: Time, token: Token, error: &io::Error) {
+    pub(super) fn note_error(&mut self, now: Time, token: Token, error: &io::Error) {
         if let Some(&Connection { link: Some(id), greeted, .. }) = self.connections.get(&token)
             && error.kind() == ErrorKind::TimedOut
         {
@@ -168,16 +177,27 @@ impl Net {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let (taken, mut blocked) = connection.socket.write(&connection.preamble)?;
         connection.preamble.drain(..taken);
-        let link = connection.link.and_then(|id| Some((self.links.get_mut(&id)?, id.1)));
-        if let Some((link, lane)) = link.filter(|(link, _)| link.route.connection() == Some(token))
+        let link = connection.link.and_then(|id| Some((self.links.get_mut(&id)?, id)));
+        if let Some((link, (peer, lane))) = link.filter(|(link, _)| link.route.connection() == Some(token))
             && connection.preamble.is_empty()
             && !connection.awaits_challenge()
         {
-            if let Some(loan) = &connection.loan {
-                self.traffic.bytes_sent -= loan.take_back(&mut link.outbox)? as u64;
+            let (socket, outlet) = (&mut connection.socket, &mut connection.outlet);
+            if outlet.is_none() && connection.greeted && (self.holds_role || self.hubs.contains(&peer)) {
+                *outlet = socket
+                    .plain_writer()
+                    .map(|writer| Outlet::new(writer, lane == Lane::Data && socket.is_local()));
             }
-            connection.socket.segment_bytes =
-                link.path.needs_small_segments(now, lane).then_some(LinkPath::SMALL_SEGMENT);
+            let needs_small_segments = link.path.needs_small_segments(now, lane);
+            socket.segment_bytes = needs_small_segments.then_some(LinkPath::SMALL_SEGMENT);
+            match outlet {
+                // A Unix socket has no segments, and its pipe must know of every byte.
+                Some(outlet) if needs_small_segments && !socket.is_local() => {
+                    outlet.take_back(&mut link.outbox)?
+                }
+                Some(outlet) => blocked = outlet.write(&mut link.outbox)?,
+                None => {}
+            }
             while !blocked && link.outbox.has_ready() {
                 let taken;
                 (taken, blocked) = connection.socket.write_pieces(&mut link.outbox.ready())?;
@@ -185,7 +205,6 @@ impl Net {
                     break;
                 }
                 link.outbox.consume(taken);
-                self.traffic.bytes_sent += taken as u64;
             }
         }
         if std::mem::replace(&mut connection.blocked, blocked) != blocked {
@@ -204,133 +223,8 @@ impl Net {
         Ok(())
     }
 
-    fn read(&mut self, now: Time, token: Token) {
-        if let Err(hangup) = self.try_read(now, token) {
-            self.close(now, token, hangup);
-        }
-    }
-
-    /// One read only: `epoll` will tell of the rest, after other connections have had their turn.
-    fn try_read(&mut self, now: Time, token: Token) -> Result<(), Hangup> {
-        let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
-        let scratch = unshared(&mut self.scratch, READ_AT_ONCE);
-        if connection.socket.is_handshaking() {
-            if let Some(step) = connection.socket.lend(scratch)? {
-                connection.blocked = false;
-                self.epoll.remove(&connection.socket)?;
-                self.handshakes.run(token, connection.link.is_some(), step);
-            }
-            return Ok(());
-        }
-        let mut backlog = std::mem::take(&mut connection.backlog);
-        let read = connection.socket.read(scratch, &mut backlog);
-        if read.is_err() && !connection.greeted && backlog.starts_with(&TLS_ALERT) {
-            return Err(Hangup::Because("it expects TLS, and this node has no [tls] section".into()));
-        }
-        let (link, parsed) = (connection.link.filter(|_| connection.greeted), self.traffic.bytes_received);
-        let fresh = read.inspect_err(|error| self.note_error(now, token, error))?;
-        self.take_input(now, token, fresh, backlog)?;
-        #[cfg(feature = "faults")]
-        let link = link.filter(|&(peer, _)| self.injector.reaches(peer));
-        if let Some((peer, Lane::Data)) = link.filter(|_| self.traffic.bytes_received == parsed) {
-            self.events.push(Event::Unfinished(peer));
-        }
-        Ok(())
-    }
-
     #[cold]
-    fn end_handshake_step(&mut self, now: Time, token: Token) -> Result<(), Hangup> {
-        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
-        let mut backlog = std::mem::take(&mut connection.backlog);
-        connection.socket.take_back(&mut backlog)?;
-        self.epoll.add(&connection.socket, token, READABLE)?;
-        self.take_input(now, token, None, backlog)
-    }
-
-    /// Parses so many `fresh` bytes of the scratch buffer, or else the `backlog`, and keeps the rest.
-    fn take_input(
-        &mut self,
-        now: Time,
-        token: Token,
-        fresh: Option<usize>,
-        mut backlog: Vec<u8>,
-    ) -> Result<(), Hangup> {
-        if let Some(fresh) = fresh {
-            let scratch = self.scratch.clone();
-            let used = self.parse(now, token, &scratch, fresh)?;
-            backlog.extend_from_slice(&scratch[used..fresh]);
-        } else {
-            self.parse_backlog(now, token, &mut backlog)?;
-        }
-        let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
-        if !connection.greeted && connection.socket.handshake_is_too_long() {
-            return Err(Hangup::Because("its TLS handshake is too long".into()));
-        }
-        connection.backlog = backlog;
-        Ok(())
-    }
-
-    fn parse_backlog(&mut self, now: Time, token: Token, backlog: &mut Vec<u8>) -> Result<(), Hangup> {
-        std::mem::swap(unshared(&mut self.joined, 0), backlog);
-        let used = self.parse(now, token, &self.joined.clone(), self.joined.len())?;
-        match Arc::get_mut(&mut self.joined) {
-            // No packet needs it, so a caller that has not said who it is never gets another's buffer.
-            Some(joined) => {
-                std::mem::swap(joined, backlog);
-                backlog.drain(..used);
-            }
-            None => self.joined[used..].clone_into(backlog),
-        }
-        if backlog.is_empty() {
-            backlog.shrink_to(resting_capacity(self.connections.len()));
-        }
-        Ok(())
-    }
-
-    /// Serves all whole frames before `end`, and returns how many bytes they took.
-    fn parse(&mut self, now: Time, token: Token, buffer: &Arc<Vec<u8>>, end: usize) -> Result<usize, Hangup> {
-        let (bytes, mut used) = (&buffer[..end], 0);
-        while let Some(connection) = self.connections.get(&token) {
-            let link = connection.link.filter(|_| connection.greeted);
-            let frame = frame::decode(&bytes[used..], if link.is_some() { MAX_FRAME } else { MAX_GREETING });
-            let Some(payload) = frame.map_err(|error| Hangup::Because(error.to_string()))? else { break };
-            used += frame::HEADER + payload.len();
-            match link {
-                Some(id) => self.take_packet(now, token, id, buffer, used - payload.len()..used)?,
-                None => self.take_greeting(now, token, payload)?,
-            }
-        }
-        self.traffic.bytes_received += used as u64;
-        Ok(used)
-    }
-
-    #[cfg_attr(not(feature = "faults"), expect(unused_variables))]
-    fn take_packet(
-        &mut self,
-        now: Time,
-        token: Token,
-        id: LinkId,
-        buffer: &Arc<Vec<u8>>,
-        payload: Range<usize>,
-    ) -> Result<(), Hangup> {
-        let link = self.links.entry(id).or_default();
-        let packet = PacketFrame::read(buffer, payload.clone());
-        let Some((sent_at, packet)) =
-            packet.filter(|(_, packet)| packet.lane() == id.1 && link.receiving == Some(token))
-        else {
-            return Err(Hangup::Because("a packet is malformed".into()));
-        };
-        #[cfg(feature = "faults")]
-        if self.injector.is_active() {
-            let received = self.receive_with_injection(now, id, packet, payload.len(), sent_at);
-            return received.map_err(|trouble| Hangup::Because(trouble.into()));
-        }
-        self.events.push(Event::Packet(id.0, packet));
-        Ok(())
-    }
-
-    #[cold]
-    fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
+    pub(super) fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         let greeting = Greeting::decode(payload, &self.me, &self.config.secret, connection.our_challenge);
         let mut reason = match greeting {
@@ -396,6 +290,9 @@ impl Net {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         (connection.link, connection.greeted) = (Some(id), true);
         connection.preamble.extend(reply);
+        if id.1 == Lane::Data && connection.socket.is_plain() && connection.socket.is_local() {
+            connection.socket.passed = Passed::Awaited;
+        }
         self.unidentified.remove(token);
         Ok(())
     }
@@ -437,7 +334,7 @@ impl Net {
     }
 
     #[cold]
-    fn close(&mut self, now: Time, token: Token, hangup: Hangup) {
+    pub(super) fn close(&mut self, now: Time, token: Token, hangup: Hangup) {
         let Some(connection) = self.connections.remove(&token) else { return };
         let trouble = match hangup {
             Hangup::Quietly => None,
@@ -458,12 +355,4 @@ impl Net {
             self.refusal = Some((id.0, trouble));
         }
     }
-}
-
-/// If packets that have not been handled yet still share the buffer, a new one of that length takes its place.
-fn unshared(buffer: &mut Arc<Vec<u8>>, length: usize) -> &mut Vec<u8> {
-    if Arc::strong_count(buffer) > 1 {
-        *buffer = Arc::new(vec![0; length]);
-    }
-    Arc::get_mut(buffer).expect("nobody else has it")
 }

@@ -170,6 +170,10 @@ impl Outbox {
         self.unwritten > MAX_QUEUE
     }
 
+    pub fn is_between_frames(&self) -> bool {
+        self.written == 0
+    }
+
     pub fn has_ready(&self) -> bool {
         self.unwritten > self.held
     }
@@ -193,8 +197,8 @@ impl Outbox {
         slices
     }
 
-    /// Moves what may leave to one that is empty, and returns its length.
-    pub fn move_ready_to(&mut self, other: &mut Outbox) -> usize {
+    /// Moves what may leave to one that is empty.
+    pub fn move_ready_to(&mut self, other: &mut Outbox) {
         (other.written, other.unwritten) = (std::mem::take(&mut self.written), self.unwritten - self.held);
         let mut left = other.written + other.unwritten;
         while let Some(frame) = self.frames.pop_front_if(|_| left > 0) {
@@ -202,20 +206,18 @@ impl Outbox {
             other.frames.push_back(frame);
         }
         self.unwritten = self.held;
-        other.unwritten
     }
 
-    /// Undoes that for what the other has not written, and returns its length.
-    pub fn put_back(&mut self, other: &mut Outbox) -> usize {
+    /// Undoes that for what the other has not written.
+    pub fn put_back(&mut self, other: &mut Outbox) {
         if other.has_ready() {
             self.written = std::mem::take(&mut other.written);
-            self.unwritten += other.unwritten;
+            self.unwritten += std::mem::take(&mut other.unwritten);
             std::mem::take(&mut other.frames)
                 .into_iter()
                 .rev()
                 .for_each(|frame| self.frames.push_front(frame));
         }
-        std::mem::take(&mut other.unwritten)
     }
 
     pub fn consume(&mut self, count: usize) {

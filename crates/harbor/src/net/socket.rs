@@ -6,10 +6,14 @@ use crate::os::Mutex;
 use crate::tls;
 use harbor_core::NodeId;
 use rustix::buffer::spare_capacity;
-use rustix::net::{RecvFlags, SendFlags};
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 /// The rest of a frame this long is read straight into place. A greeting is shorter, so
@@ -31,15 +35,36 @@ pub(crate) struct Socket {
     tls_received: usize,
     /// The most bytes in a segment, unless that is left to the kernel.
     pub segment_bytes: Option<usize>,
+    pub(super) passed: Passed,
+}
+
+/// Files that the other end has sent along with some bytes.
+pub(super) enum Passed {
+    /// The kernel closes any that come.
+    Unwanted,
+    Awaited,
+    Files([OwnedFd; 2]),
 }
 
 /// By which another thread writes to a socket that has no TLS.
 pub(super) struct PlainWriter(Arc<socket2::Socket>);
 
 impl PlainWriter {
-    /// Returns how many bytes it took.
-    pub fn write(&self, pieces: &[IoSlice]) -> io::Result<usize> {
-        Ok(unless_blocked(Quiet(&self.0).write_vectored(pieces))?.unwrap_or(0))
+    /// Returns how many bytes it took, and whether that was less than all.
+    pub fn write(&self, pieces: &[IoSlice]) -> io::Result<(usize, bool)> {
+        let taken = unless_blocked(Quiet(&self.0).write_vectored(pieces))?.unwrap_or(0);
+        Ok((taken, taken < pieces.iter().map(|piece| piece.len()).sum()))
+    }
+
+    /// Passes two files with a few bytes, which a Unix socket takes whole or not at all.
+    pub fn pass(&self, bytes: &[u8], files: &[BorrowedFd; 2]) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(files));
+        let taken =
+            rustix::net::sendmsg(&*self.0, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL)?;
+        assert_eq!(taken, bytes.len(), "a Unix socket has split a few bytes");
+        Ok(())
     }
 }
 
@@ -66,11 +91,16 @@ impl Socket {
     pub fn adopt(stream: socket2::Socket, tls: Option<rustls::Connection>) -> io::Result<Socket> {
         transport::configure(&stream)?;
         let (stream, tls) = (Arc::new(stream), tls.map(Box::new));
-        Ok(Socket { stream, tls, loan: None, tls_received: 0, segment_bytes: None })
+        Ok(Socket { stream, tls, loan: None, tls_received: 0, segment_bytes: None, passed: Passed::Unwanted })
+    }
+
+    /// Whether it has no TLS.
+    pub fn is_plain(&self) -> bool {
+        self.tls.is_none() && self.loan.is_none()
     }
 
     pub(super) fn plain_writer(&self) -> Option<PlainWriter> {
-        (self.tls.is_none() && self.loan.is_none()).then(|| PlainWriter(self.stream.clone()))
+        self.is_plain().then(|| PlainWriter(self.stream.clone()))
     }
 
     /// Whether a certificate, or the kernel, says who is at the other end.
@@ -97,14 +127,20 @@ impl Socket {
     /// Reads once. With no `backlog` and no TLS the bytes stay in `scratch`, uncopied, and their number is returned.
     /// Otherwise they are added to `backlog`.
     pub fn read(&mut self, scratch: &mut [u8], backlog: &mut Vec<u8>) -> io::Result<Option<usize>> {
-        if self.tls.is_none() && backlog.len() >= LARGE_BACKLOG {
+        let awaits_files = matches!(self.passed, Passed::Awaited);
+        if self.tls.is_none() && backlog.len() >= LARGE_BACKLOG && !awaits_files {
             backlog.reserve(scratch.len());
             count_read(rustix::io::read(&self.stream, spare_capacity(backlog)).map_err(io::Error::from))?;
             return Ok(None);
         }
         // The C library's wrappers lie on pages of their own, which a node that has slept must find again.
-        let received = rustix::net::recv(&self.stream, &mut *scratch, RecvFlags::empty());
-        let count = count_read(received.map(|(count, _)| count).map_err(io::Error::from))?;
+        let received = match awaits_files {
+            true => self.receive_with_files(scratch),
+            false => {
+                rustix::net::recv(&self.stream, &mut *scratch, RecvFlags::empty()).map(|(count, _)| count)
+            }
+        };
+        let count = count_read(received.map_err(io::Error::from))?;
         let bytes = &scratch[..count];
         let Some(session) = &mut self.tls else {
             if backlog.is_empty() {
@@ -116,6 +152,20 @@ impl Socket {
         self.tls_received += count;
         decrypt(session, bytes, backlog).inspect_err(|_| send_alert(session, &self.stream))?;
         Ok(None)
+    }
+
+    #[inline(never)]
+    fn receive_with_files(&mut self, scratch: &mut [u8]) -> rustix::io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let (mut control, pieces) = (RecvAncillaryBuffer::new(&mut space), &mut [IoSliceMut::new(scratch)]);
+        let received = rustix::net::recvmsg(&self.stream, pieces, &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        for message in control.drain() {
+            if let RecvAncillaryMessage::ScmRights(files) = message {
+                // A process that is out of descriptors gets fewer.
+                self.passed = Vec::from_iter(files).try_into().map_or(Passed::Unwanted, Passed::Files);
+            }
+        }
+        Ok(received.bytes)
     }
 
     /// While this holds, use [`Socket::lend`] in place of [`Socket::read`].

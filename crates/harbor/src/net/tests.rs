@@ -212,6 +212,10 @@ fn role_holder_and_peers(is_local: bool) -> (End, Vec<End>) {
         holder.heard.clear();
     }
     holder.net.holds_role = true;
+    // Each connection gets its outlet as it is next written to.
+    Vec::from_iter(holder.net.connections.keys().copied())
+        .into_iter()
+        .for_each(|token| holder.net.write(Time(0), token));
     (holder, peers)
 }
 
@@ -243,11 +247,10 @@ fn packets_arrive_whole_and_in_order_whichever_thread_writes_them_and_though_soc
         assert!(
             peers.iter().zip(&sent).all(|(peer, sent)| peer.batches.iter().map(|batch| &batch[..]).eq(sent))
         );
-        let received = peers.iter().map(|peer| peer.net.traffic.bytes_received).sum::<u64>();
-        assert!(
-            (received - 10_000..=received).contains(&holder.net.traffic.bytes_sent),
-            "all but the greetings count"
-        );
+        let pipes = peers.iter().flat_map(|peer| peer.net.connections.values()).flat_map(|it| &it.pipe);
+        let by_socket = Vec::from_iter(pipes.map(|pipe| pipe.by_socket));
+        assert_eq!(by_socket.len(), if is_local { peers.len() } else { 0 });
+        assert!(by_socket.iter().all(|&bytes| bytes > 0));
     }
 }
 
@@ -282,6 +285,86 @@ fn what_a_node_has_flushed_leaves_though_it_stops_at_once() {
         run_until(&mut bystander, peer, |_, peer| peer.heard.contains(&None));
         assert_eq!(peer.heard, [Some(1), None]);
     }
+}
+
+/// The first has a pipe to the second, and has sent it so many packets.
+fn piped_pair() -> (End, End, u64) {
+    let [_, config] = both_kinds();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    a.net.holds_role = true;
+    let mut sent = 0;
+    while b.net.connections.values().all(|connection| connection.pipe.is_none()) {
+        assert!(sent < 2 * u64::from(outlet::WRITES_BEFORE_PIPE), "it has no pipe");
+        a.send(sent);
+        sent += 1;
+        run_until(&mut a, &mut b, |_, b| b.heard.len() as u64 == sent);
+    }
+    (a, b, sent)
+}
+
+fn bytes_by_socket(end: &End) -> u64 {
+    end.net.connections.values().flat_map(|connection| &connection.pipe).map(|pipe| pipe.by_socket).sum()
+}
+
+#[test]
+fn short_packets_between_neighbours_take_no_socket_and_keep_their_place_among_long_ones() {
+    let (mut a, mut b, mut sent) = piped_pair();
+    let before = bytes_by_socket(&b);
+    for _ in 0..2000 {
+        a.send(sent);
+        sent += 1;
+        run_until(&mut a, &mut b, |_, b| b.heard.len() as u64 == sent);
+    }
+    assert_eq!(bytes_by_socket(&b), before);
+    let mut rng = fastrand::Rng::with_seed(2);
+    for _ in 0..3000 {
+        let (mut packet, most) = (packet(sent), 1 << rng.u8(..18));
+        *packet.batch_mut().unwrap() = vec![7; rng.usize(1..=most)][..].into();
+        a.net.send(Time(0), NodeId(1), packet, |_| None);
+        a.net.flush(Time(0));
+        sent += 1;
+        if rng.u8(..20) == 0 {
+            b.step();
+            b.batches.clear();
+        }
+    }
+    run_until(&mut a, &mut b, |_, b| b.heard.len() as u64 >= sent);
+    assert!(b.heard.iter().copied().eq((0..sent).map(Some)) && bytes_by_socket(&b) > before);
+}
+
+#[test]
+fn what_is_in_a_pipe_comes_before_its_senders_end() {
+    let (mut a, mut b, sent) = piped_pair();
+    a.send(sent);
+    drop(a);
+    // The socket's event is served, and not the bell's.
+    let token = *b.net.connections.keys().next().unwrap();
+    b.net.ready(Time(0), token, crate::os::READABLE);
+    assert!(matches!(&b.net.events[..], [Event::Packet(_, last), Event::Broken(..)] if number(last) == sent));
+}
+
+#[test]
+fn a_sender_hears_of_the_end_of_a_pipes_reader() {
+    let (mut a, b, sent) = piped_pair();
+    drop(b);
+    a.send(sent);
+    run_until(&mut a, &mut End::new(&cluster(), 0), |a, _| a.heard == [None]);
+}
+
+#[test]
+fn a_pipe_that_is_not_taken_up_loses_nothing() {
+    let [_, config] = both_kinds();
+    let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+    a.net.holds_role = true;
+    for sent in 1..3 * outlet::WRITES_BEFORE_PIPE as usize {
+        a.send(sent as u64);
+        run_until(&mut a, &mut b, |_, b| b.heard.len() == sent);
+        // As if it had no descriptor to spare.
+        b.net.connections.values_mut().for_each(|it| it.socket.passed = socket::Passed::Unwanted);
+    }
+    assert!(
+        !b.heard.contains(&None) && b.net.connections.values().all(|connection| connection.pipe.is_none())
+    );
 }
 
 #[test]

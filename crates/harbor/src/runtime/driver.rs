@@ -211,6 +211,7 @@ impl Driver {
     }
 
     pub(super) fn handle_events(&mut self, now: Time, events: &Events) {
+        self.resources.iter().for_each(|resources| resources.net.expect(events));
         for (token, readiness) in events.iter() {
             let Ok(resources) = &mut self.resources else { return };
             match token {
