@@ -123,6 +123,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | Durability | |
 |---|---|
 | [The path through a hub](hub-path.md) | One slot for each object, looked up once |
+| [The hub's event loop](hub-loop.md), [pipes](pipes.md) | A thread for sending, prefetches in bursts, a guided build; and shared memory between neighbours |
 | [The member's path](member-path.md) | Slots, a shelf for finished runs, and polls that leave idle parts out |
 | [The short path](short-path.md) | Rare state behind one pointer, and busy code on few pages |
 | [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
