@@ -3,7 +3,9 @@
 use crate::context::Context;
 use crate::link::Links;
 use crate::member::{LocalMember, Posting};
-use crate::types::client::{Failure, Hushing, ProcedureCall, Reads, RunId, Step, Timeliness, TxnId, Wants};
+use crate::types::client::{
+    BodyTraits, Failure, Hushing, ProcedureCall, Reads, RunId, Step, Timeliness, TxnId, Wants,
+};
 use crate::types::membership::Generation;
 use crate::types::memory::{Excuse, Memory};
 use crate::types::messages::{ControlMessage, LogMessage, Message, ProbeMessage};
@@ -33,10 +35,10 @@ impl Client {
         within: Option<Duration>,
         call: Option<ProcedureCall>,
     ) -> Result<TxnId, Failure> {
-        self.submit_expecting(now, declared, reads, within, call, false)
+        self.submit_expecting(now, declared, reads, within, call, BodyTraits::default())
     }
 
-    /// The same for a body that may be likely to take long. See [`Hushing::SlowBodies`].
+    /// The same for a body of which more is known.
     pub fn submit_expecting(
         &mut self,
         now: Time,
@@ -44,10 +46,10 @@ impl Client {
         reads: Reads,
         within: Option<Duration>,
         call: Option<ProcedureCall>,
-        is_slow: bool,
+        traits: BodyTraits,
     ) -> Result<TxnId, Failure> {
         self.cx.advance(now);
-        self.member.submit(&mut self.cx, declared, reads, within, call, is_slow)
+        self.member.submit(&mut self.cx, declared, reads, within, call, traits)
     }
 
     /// Whether all places are taken, so that the next transaction will wait for one.
@@ -72,6 +74,11 @@ impl Client {
     pub fn body_begins(&mut self, now: Time, run: RunId) -> bool {
         self.cx.advance(now);
         self.member.body_begins(&mut self.cx, run)
+    }
+
+    /// A running body has begun to wait for something of its own.
+    pub fn body_sleeps(&mut self, run: RunId) {
+        self.member.body_sleeps(run);
     }
 
     /// A body that has waited for something of its own now waits for its thread, as after a `Resume`.
@@ -184,6 +191,11 @@ impl Client {
     /// How many open transactions have left the short path of a declared first run.
     pub fn troubled(&self) -> usize {
         self.member.troubled()
+    }
+
+    /// How many bodies wait for objects in mid-run.
+    pub fn paused_bodies(&self) -> usize {
+        self.member.paused_bodies()
     }
 
     /// How many open transactions wait out a delay that a rival scheduler has set.

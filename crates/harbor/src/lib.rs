@@ -30,8 +30,8 @@
 //!   `Fn`, and should affect the world only through its [`Tx`] and what it returns.
 //! - An `Err` or a panic aborts that transaction alone, with no writes. Like any result, it is returned only
 //!   once all that the body read is durable.
-//! - Bodies run on the node's own threads. One that waits for an object that it has not declared keeps its thread. A process has
-//!   [`MAX_KEPT_THREADS`] for that, and further bodies wait to start.
+//! - Bodies run on the node's own threads. One that waits for an object that it has not declared keeps its thread. A node lets
+//!   [`MAX_PAUSED_BODIES`] do that at once, and further ones wait to start. For those that wait in [`Tx::block_on`] a process has [`MAX_KEPT_THREADS`].
 //! - One that blocks or runs long holds up the node for two milliseconds at most.
 //! - Only [`MAX_BUSY_BODIES`] are at work at once, and the others wait or start over. Past the
 //!   time limit (five seconds by default) a body's transaction fails with [`Failure::TimeLimit`]. Waiting for an object,
@@ -117,7 +117,7 @@ pub use error::{Error, Result};
 pub use feed::messages::{Message, Subscriber};
 pub use harbor_core::client::{
     FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_PARTS,
-    MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
+    MAX_PAUSED_BODIES, MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
 };
 pub use harbor_core::settings::Scheduler;
 pub use harbor_core::{Format, NodeId};

@@ -63,6 +63,25 @@ fn runs_beyond_the_bound_on_threads_wait_to_start_and_hold_no_object() {
 }
 
 #[test]
+fn a_backlog_of_bodies_that_discover_their_keys_waits_without_threads() {
+    let (_alone, dir) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
+    let (harbor, most) = (Harbor::open(dir.path()).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let submit = |number: usize| {
+        let (node, most) = (harbor.clone(), most.clone());
+        // Every third declares the first of its keys.
+        let keys = ["box", "berth", "crane"].map(|kind| format!("{kind} {number}"));
+        let declared = keys.iter().take(number.is_multiple_of(3).into());
+        harbor.transaction().writes(declared).run_async(move |tx| {
+            keys.iter().try_for_each(|key| add(tx, key).map(drop))?;
+            most.fetch_max(node.inspect().usage().threads, SeqCst);
+            Ok(())
+        })
+    };
+    Vec::from_iter((0..3000).map(submit)).into_iter().for_each(|it| it.wait().unwrap());
+    assert!(most.load(SeqCst) <= 120, "{most:?} threads");
+}
+
+#[test]
 #[cfg(feature = "simulation")]
 fn every_body_commits_though_only_a_few_threads_can_be_had() {
     let _alone = ONE_AT_A_TIME.lock();

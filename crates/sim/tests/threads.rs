@@ -1,9 +1,9 @@
 //! Bodies and the few threads that they share.
 
 use harbor_core::NodeId;
-use harbor_core::client::{Failure, MAX_RETRIES};
+use harbor_core::client::{Failure, MAX_PAUSED_BODIES, MAX_RETRIES};
 use harbor_core::{MessageKind, Rare};
-use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
 
 const STARTS_OVER: Rare = Rare::BodyHeldUpOnThreadStartsOver;
@@ -256,6 +256,46 @@ fn a_stream_of_bodies_that_keep_every_thread_starves_no_declared_body() {
         story.run_for(Duration::from_micros(100));
     }
     assert_eq!(story.outcome(victim), Some(Outcome::Committed));
+}
+
+/// The most bodies that have begun and not ended on that member, at any time until all these have committed.
+fn most_begun(story: &mut Story, member: NodeId, tickets: &[Ticket]) -> usize {
+    let mut most = 0;
+    for &ticket in tickets {
+        while story.outcome(ticket).is_none() {
+            story.run_for(ms(1));
+            most = most.max(story.node(member).unwrap().client().paused_bodies());
+        }
+        story.expect_commit(ticket);
+    }
+    most
+}
+
+#[test]
+fn a_backlog_of_bodies_that_discover_their_objects_waits_without_threads() {
+    for declares_one in [false, true] {
+        let (mut story, member, _) = with_kept_threads(4096);
+        let chain = |number: u32| {
+            let first = if declares_one { txn() } else { txn().discover() }.add(&format!("box {number}"), 1);
+            first.discover().add(&format!("berth {number}"), 1).add(&format!("crane {number}"), 1)
+        };
+        let tickets = Vec::from_iter((0..1000).map(|number| story.submit(member, chain(number))));
+        let most = most_begun(&mut story, member, &tickets);
+        assert!((MAX_PAUSED_BODIES / 2..=MAX_PAUSED_BODIES).contains(&most), "{most}");
+        assert_eq!(story.counters().retries == 0, !declares_one);
+    }
+}
+
+#[test]
+fn bodies_that_wait_for_one_object_leave_threads_to_others() {
+    let (mut story, member, other) = with_kept_threads(4096);
+    story.submit(other, txn().add("berth", 1).work(ms(3000)));
+    story.run_for(ms(20));
+    let backlog = Vec::from_iter((0..500).map(|_| story.submit(member, txn().discover().add("berth", 1))));
+    let ended = story.commit(member, txn().discover().add("crane", 1));
+    assert!(ended.ended_at - ended.submitted_at < ms(500), "{:?}", ended.trace);
+    assert!(most_begun(&mut story, member, &backlog) <= MAX_PAUSED_BODIES);
+    story.expect("berth", 501);
 }
 
 #[test]

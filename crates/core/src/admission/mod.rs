@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `crates/harbor/src/api/capacity.rs` | caller | unanswered transactions that left only a callback |
 //! | [`places`] | member | open transactions |
+//! | [`threads`] | member | bodies that keep a thread while they wait for objects |
 //! | [`asking`] | member | objects that are asked for |
 //! | [`budget`] | member | bytes written and not yet durable |
 //! | [`kept`] | member | bytes that runs have read, and keep between turns |
@@ -30,6 +31,7 @@ mod places;
 mod queue;
 mod shares;
 mod stretch;
+mod threads;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use asking::{Asking, Need};
@@ -39,3 +41,4 @@ pub(crate) use deadline_queue::TimeBounds;
 pub(crate) use kept::KeptValues;
 pub(crate) use places::{Place, Places};
 pub(crate) use queue::{AdmissionQueue, Waiting};
+pub(crate) use threads::Threads;

@@ -19,6 +19,10 @@ impl LocalMember {
         for id in self.kept.holders() {
             assert!(self.txns.get(id).is_some(), "values are kept for {id:?}, which is not open");
         }
+        for (id, has_permit) in self.threads.claimants() {
+            let txn = self.txns.get(id).unwrap_or_else(|| panic!("{id:?} claims a thread, and is not open"));
+            assert!(has_permit || txn.run.is_none(), "{id:?} has a run while it waits for a permit");
+        }
         if let Some(id) = self.standstill.as_ref().map(|standstill| standstill.txn) {
             let has_token = self.txns.get(id).is_some_and(Txn::uses_token);
             assert!(has_token, "{id:?} has a standstill without the token");
@@ -43,6 +47,11 @@ impl LocalMember {
         assert!(has_values, "the run of {id:?} has lost what it was given");
         let is_shelved = matches!(run.state, RunState::Shelved(_));
         assert!(!is_shelved || txn.record.is_some(), "the run of {id:?} is on the shelf with no record out");
+    }
+
+    pub fn paused_bodies(&self) -> usize {
+        let runs = self.txns.values().flat_map(|txn| &txn.run);
+        runs.filter(|run| matches!(run.state, RunState::NeedsObjects)).count()
     }
 
     /// How many open transactions have [rare](super::rare) state.

@@ -76,7 +76,7 @@ mod wants;
 
 pub(crate) use attaching::Posting;
 
-use crate::admission::{Asking, Budget, BudgetGrantee, KeptValues, Place, Places};
+use crate::admission::{Asking, Budget, BudgetGrantee, KeptValues, Place, Places, Threads};
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::{Failure, TxnId};
@@ -120,6 +120,7 @@ pub(crate) struct LocalMember {
     budget: Budget,
     kept: KeptValues,
     places: Places,
+    threads: Threads,
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
@@ -300,6 +301,7 @@ impl LocalMember {
             && self.stalls.is_idle(cx, self.hub)
             && self.budget.is_idle()
             && self.asking.is_idle()
+            && self.threads.is_idle(cx)
             && self.scans.follows(self.session.id())
     }
 
@@ -318,7 +320,7 @@ impl LocalMember {
             self.open(cx, id, bounds, place);
         }
         while self.session.stage() == SessionStage::Serving
-            && let Some(id) = self.asking.next(cx)
+            && let Some(id) = self.threads.next(cx).or_else(|| self.asking.next(cx))
         {
             self.wake(cx, id);
         }

@@ -8,7 +8,7 @@ use super::txn::Txn;
 use super::wants::tidy;
 use crate::admission::{Place, TimeBounds};
 use crate::context::Context;
-use crate::types::client::{Call, Failure, MAX_WANTS, ProcedureCall, Reads, Trace, TxnId, Wants};
+use crate::types::client::{BodyTraits, Call, Failure, MAX_WANTS, ProcedureCall, Reads, Trace, TxnId, Wants};
 use crate::types::messages::{Ask, ToHub};
 use crate::types::{Effect, Time};
 use std::time::Duration;
@@ -21,7 +21,7 @@ impl LocalMember {
         reads: Reads,
         within: Option<Duration>,
         call: Option<ProcedureCall>,
-        is_slow: bool,
+        BodyTraits { is_slow, keeps_thread }: BodyTraits,
     ) -> Result<TxnId, Failure> {
         tidy(&mut declared);
         if declared.len() > MAX_WANTS {
@@ -41,7 +41,7 @@ impl LocalMember {
             deadline: within.map_or(Time::NEVER, |span| cx.now + span),
             is_slow,
         };
-        if let Some(place) = self.places.arrive(cx, id, bounds, declared, reads) {
+        if let Some(place) = self.places.arrive(cx, id, bounds, declared, reads, keeps_thread) {
             self.open(cx, id, bounds, place);
         }
         Ok(id)
@@ -148,6 +148,7 @@ impl LocalMember {
             self.hushes.displaced.remove(&id);
         }
         self.asking.release(id);
+        self.threads.release(id);
         self.budget.release(id);
         self.kept.release(id);
         self.calls.take(id);

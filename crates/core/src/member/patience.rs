@@ -71,6 +71,7 @@ impl LocalMember {
         self.stray_handoffs.clear();
         self.enforce_deadlines(cx);
         self.time_bodies(cx);
+        self.free_threads(cx);
         self.stop_slow_borrowers(cx);
         // A node catches up while the cluster commits, unless its own disk hangs.
         let may_answer = node.has_caught_up || !node.disk_hangs;

@@ -83,6 +83,7 @@ impl LocalMember {
         notes: Value,
     ) {
         self.end_standstill(cx, id);
+        self.threads.release(id);
         let txn = &mut self.txns[id];
         let record = self.session.record(Some(id), writes, notes, false);
         txn.record = Some(record.number);

@@ -39,6 +39,12 @@ impl LocalMember {
         true
     }
 
+    pub fn body_sleeps(&mut self, id: RunId) {
+        if self.run(id).is_some() {
+            self.threads.release(id.txn);
+        }
+    }
+
     pub fn body_woke(&mut self, cx: &Context, id: RunId) {
         if let Some(run) = self.run(id) {
             run.switch(cx, RunState::Queued);
@@ -122,6 +128,28 @@ impl LocalMember {
         }
     }
 
+    /// Those that wait for a busy object may have had the permits from before anybody else wanted one. Their requests stand.
+    pub(super) fn free_threads(&mut self, cx: &mut Context) {
+        for id in self.threads.suspects(cx) {
+            let txn = &mut self.txns[id];
+            let is_paused = txn.run.as_ref().is_some_and(|run| matches!(run.state, RunState::NeedsObjects));
+            let waits = matches!(txn.hold(), Hold::Asked | Hold::Asleep) && !txn.takes_snapshot();
+            if is_paused && waits && txn.may_give_up_thread() && self.threads.is_beyond_share(cx, id) {
+                self.give_up_thread(cx, id);
+            }
+        }
+    }
+
+    #[cold]
+    pub(super) fn give_up_thread(&mut self, cx: &mut Context, id: TxnId) {
+        cx.reached(Rare::BodyGivesUpThread);
+        self.threads.release(id);
+        self.kept.release(id);
+        self.txns[id].lose_run(cx);
+        self.txns[id].contention.count_conflict();
+        self.proceed(cx, id);
+    }
+
     /// What it has read may be why it took so long, so this is a [refusal](super::refusals).
     #[cold]
     fn stop(&mut self, cx: &mut Context, id: TxnId) {
@@ -178,6 +206,10 @@ impl LocalMember {
 }
 
 impl Txn {
+    pub fn may_give_up_thread(&self) -> bool {
+        self.may_step_back() && !self.uses_token()
+    }
+
     /// For how long it holds its objects while it waits for its first thread. Where the hub would not revoke the turn,
     /// the member ends it as soon. The wait grows likewise, until it outlasts the bodies that have the threads.
     fn patience_for_thread(&self, cx: &Context) -> Duration {

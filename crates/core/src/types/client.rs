@@ -139,6 +139,18 @@ pub enum Reads {
     Sweeping,
 }
 
+/// What the driver knows of a body before it runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BodyTraits {
+    /// It is likely to take long. See [`Hushing::SlowBodies`].
+    pub is_slow: bool,
+    /// Nothing else can use its thread while it is paused. See [`MAX_PAUSED_BODIES`].
+    pub keeps_thread: bool,
+}
+
+/// How many Rust bodies of one node wait at once for keys that they have not declared. Each keeps a thread meanwhile.
+pub const MAX_PAUSED_BODIES: usize = 80;
+
 /// What a [hush](crate::Client::hush) holds up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hushing {

@@ -124,6 +124,8 @@ rare_events! {
     RunDroppedToSaveMemory: "member: a run is dropped to save memory",
     SlowBodyLosesCachedObjects: "member: a slow body loses cached objects",
     BodyInCrowdTakesSnapshot: "member: a body in a crowd finds its objects in a snapshot",
+    BodyWaitsForThreadPermit: "member: a body waits to begin, since so many keep threads",
+    BodyGivesUpThread: "member: a paused body gives up its run, and so its thread",
     BodyStepsBackFromBacklog: "member: a body steps back from a backlog that it has discovered",
     TransactionWaitsForPlace: "member: a transaction waits for a place",
     TransactionWaitsForObjectShare: "member: a transaction waits for its object's share",

@@ -1,5 +1,6 @@
 //! What a node is told at its start. None of the durations affects safety.
 
+use super::client::MAX_PAUSED_BODIES;
 use super::ids::NodeId;
 use super::line::WriteCheck;
 use super::membership::Member;
@@ -274,6 +275,8 @@ pub struct Limits {
     pub window_objects: usize,
     /// A run that discovers objects more often than this goes on in a snapshot.
     pub discoveries_in_turns: u8,
+    /// Bodies of one member that may keep threads while they wait for objects. Further ones wait to begin.
+    pub paused_bodies: usize,
     /// How many seats one view has for guests: a power of two, and no more than by default.
     pub seats: usize,
     /// The memory that a hub spends on one guest's requests and records. All its guests get four times as much,
@@ -373,6 +376,7 @@ impl Default for Limits {
             window_bytes: Limits::USUAL_WINDOW_BYTES,
             window_objects: 32_768,
             discoveries_in_turns: 32,
+            paused_bodies: MAX_PAUSED_BODIES,
             seats: 1 << 14,
             guest_bytes: 128 << 20,
         }

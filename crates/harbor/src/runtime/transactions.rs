@@ -13,7 +13,7 @@ use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
 use harbor_core::client::{
-    Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Timeliness, Trace, TxnId,
+    BodyTraits, Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Timeliness, Trace, TxnId,
 };
 use harbor_core::memory::Excuse;
 
@@ -26,9 +26,10 @@ impl Driver {
         let is_over_limit = submission.permit.as_ref().is_some_and(|permit| permit.is_over_limit);
         let id = submission.id.take().filter(|_| is_over_limit || self.client_mut().is_full());
         let is_slow = self.runs.slow.include(now, submission.body_type);
+        let traits = BodyTraits { is_slow, keeps_thread: !submission.shares_thread };
         let accepted = self.guarded(|driver| {
             let call = submission.call.clone();
-            driver.client_mut().submit_expecting(now, declared, submission.reads, within, call, is_slow)
+            driver.client_mut().submit_expecting(now, declared, submission.reads, within, call, traits)
         });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
@@ -201,8 +202,9 @@ impl Driver {
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
                 running.waits_for_waker = true;
-                if running.woken {
-                    self.wake(now, run);
+                match running.woken {
+                    true => self.wake(now, run),
+                    false => self.client_mut().body_sleeps(run),
                 }
                 return;
             }

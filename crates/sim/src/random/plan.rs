@@ -144,6 +144,8 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
     let kept_threads = [setup.threads, setup.threads + 4, harbor::MAX_KEPT_THREADS];
     setup.kept_threads = kept_threads.get(crate::object_id(seed.rotate_left(24)).0 as usize % 6).copied();
+    let permits = [1, 3, 12, setup.settings.limits.paused_bodies];
+    setup.settings.limits.paused_bodies = permits[crate::object_id(seed.rotate_left(40)).0 as usize % 4];
     if seed % 13 < 2 {
         let mut rng = Rng::with_seed(seed);
         let ids = setup.settings.members.iter().map(|member| member.id);

@@ -40,7 +40,7 @@ use bodies::{Open, Played};
 use bytes::Bytes;
 use disk::Disk;
 use fastrand::Rng;
-use harbor_core::client::{Call, RunId, Step, Trace, TxnId};
+use harbor_core::client::{BodyTraits, Call, RunId, Step, Trace, TxnId};
 use harbor_core::disk::{File, Op, OpId, OpResult};
 use harbor_core::inspect::Counters;
 use harbor_core::line::{LineId, Rights};
@@ -382,6 +382,7 @@ impl<B: Body> World<B> {
         }
         let (now, clock) = (self.now, self.clock(id));
         let is_of_guest = matches!(input, Input::Broken(peer, _) if self.is_guest(id) || self.is_guest(peer));
+        let keeps_thread = self.setup.kept_threads.is_some();
         let machine = self.machine_mut(id);
         machine.inputs += 1;
         let Some(Process { node, lines, txns, threads, idle_polls, .. }) = &mut machine.process else {
@@ -432,7 +433,9 @@ impl<B: Body> World<B> {
             }
             Input::Submit(open) => {
                 let (declared, within) = (open.body.declared(), open.within(now));
-                match node.client_mut().submit(clock, declared, open.body.reads(), within, open.call()) {
+                let traits = BodyTraits { keeps_thread, is_slow: false };
+                let (reads, call) = (open.body.reads(), open.call());
+                match node.client_mut().submit_expecting(clock, declared, reads, within, call, traits) {
                     Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
                     Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
                 }

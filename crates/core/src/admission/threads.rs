@@ -1,0 +1,161 @@
+//! A bound on the threads that a member's bodies keep while they wait for objects.
+//!
+//! A Rust body that discovers an object keeps its thread until that has come. So it needs a *permit*, from before its run
+//! begins until its record is made. A backlog waits here, with no run. One that has declared objects is taken to keep to
+//! them, and needs a permit only once it has not.
+//!
+//! The bodies on one busy object could come to have all permits. So once the queue is slow, an object has only a
+//! [share](super::shares) of them. A first run beyond that is given up, and its transaction waits for the share.
+//!
+//! Invariant: whoever waits here holds nothing that others can wait for. So the priority token's holder never does.
+
+use super::deadline_queue::{DeadlineQueue, TimeBounds};
+use super::shares::{Pass, Shares};
+use crate::context::Context;
+use crate::table::Map;
+use crate::types::Rare;
+use crate::types::client::{TxnId, Want};
+use std::collections::BTreeSet;
+
+/// An object's share is one permit in so many.
+const SHARE_PART: usize = 3;
+/// Of one transaction's objects.
+const MOST_COUNTED: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Threads {
+    /// All that have a permit, or wait for one.
+    claims: Map<TxnId, Claim>,
+    permits: BTreeSet<TxnId>,
+    /// It counts those that have a permit, or wait only for that.
+    shares: Shares<()>,
+    for_permit: DeadlineQueue<()>,
+}
+
+struct Claim {
+    stage: Stage,
+    /// The first objects that it is known to want.
+    wants: Vec<Want>,
+    pass: Pass,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    ForShare(Want, TimeBounds, u64),
+    ForPermit(TimeBounds, u64),
+    Permitted,
+}
+
+impl Threads {
+    /// Whether it has a permit. If not, it waits for [`Threads::next`].
+    pub fn ask(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, wants: &[Want]) -> bool {
+        if let Some(claim) = self.claims.get(&id) {
+            return matches!(claim.stage, Stage::Permitted);
+        }
+        let wants = wants[..wants.len().min(MOST_COUNTED)].to_vec();
+        let stage = if let Some(want) = self.shares.obstacle(&wants, share(cx)) {
+            Stage::ForShare(want, bounds, self.shares.wait(want, id, bounds, ()))
+        } else {
+            self.shares.count(&wants, Pass::Unopposed);
+            match self.has_room(cx) && self.for_permit.is_empty() {
+                true => Stage::Permitted,
+                false => Stage::ForPermit(bounds, self.for_permit.push(id, bounds, ())),
+            }
+        };
+        self.claims.insert(id, Claim { stage, wants, pass: Pass::Unopposed });
+        match stage {
+            Stage::Permitted => _ = self.permits.insert(id),
+            _ => cx.reached(Rare::BodyWaitsForThreadPermit),
+        }
+        matches!(stage, Stage::Permitted)
+    }
+
+    /// For a body that has a thread already.
+    pub fn take(&mut self, id: TxnId) {
+        self.claims.entry(id).or_insert_with(|| {
+            self.permits.insert(id);
+            Claim { stage: Stage::Permitted, wants: Vec::new(), pass: Pass::Unopposed }
+        });
+    }
+
+    /// Its body has paused for the objects that it has `found`. Returns whether its run should give its thread up.
+    pub fn discover(&mut self, cx: &Context, id: TxnId, found: &[Want]) -> bool {
+        let had_permit = self.claims.contains_key(&id);
+        let has_room = self.has_room(cx) && self.for_permit.is_empty();
+        self.take(id);
+        let claim = self.claims.get_mut(&id).expect("it has just taken one");
+        let found = &found[..found.len().min(MOST_COUNTED - claim.wants.len())];
+        let meets_backlog = self.shares.obstacle(found, share(cx)).is_some();
+        self.shares.count(found, claim.pass);
+        claim.wants.extend_from_slice(found);
+        !had_permit && !has_room || meets_backlog && (self.shares.has_waiters() || self.is_slow(cx))
+    }
+
+    /// The holders of permits that might be beyond an object's share, if the queue is slow. Youngest first.
+    pub fn suspects(&self, cx: &Context) -> Vec<TxnId> {
+        let holders = self.permits.iter().copied().filter(|&id| self.is_beyond_share(cx, id));
+        if self.is_slow(cx) { holders.rev().collect() } else { Vec::new() }
+    }
+
+    pub fn is_beyond_share(&self, cx: &Context, id: TxnId) -> bool {
+        let is_over = |&want| self.shares.user_count(want) > share(cx);
+        self.claims.get(&id).is_some_and(|claim| claim.wants.iter().any(is_over))
+    }
+
+    fn is_slow(&self, cx: &Context) -> bool {
+        cx.now - self.for_permit.oldest().min(cx.now) > cx.settings.timing.turn_deadline
+    }
+
+    /// The next transaction that has got its permit.
+    pub fn next(&mut self, cx: &Context) -> Option<TxnId> {
+        while let Some((want, (id, bounds, ()))) = self.shares.next(cx.now, share(cx)) {
+            let claim = self.claims.get_mut(&id).expect("it waits");
+            claim.pass = Pass::WaitedFor(want);
+            self.shares.count(&claim.wants, claim.pass);
+            claim.stage = Stage::ForPermit(bounds, self.for_permit.push(id, bounds, ()));
+        }
+        let (id, ..) = self.has_room(cx).then(|| self.for_permit.pop(cx.now))??;
+        self.claims.get_mut(&id).expect("it waits").stage = Stage::Permitted;
+        self.permits.insert(id);
+        Some(id)
+    }
+
+    /// Whether [`Threads::next`] has nothing to do.
+    #[inline]
+    pub fn is_idle(&self, cx: &Context) -> bool {
+        self.claims.is_empty()
+            || !self.shares.may_have_room() && (self.for_permit.is_empty() || !self.has_room(cx))
+    }
+
+    /// Gives up its permit, or its place in the queue.
+    #[inline]
+    pub fn release(&mut self, id: TxnId) {
+        if !self.claims.is_empty() {
+            self.remove(id);
+        }
+    }
+
+    #[inline(never)]
+    fn remove(&mut self, id: TxnId) {
+        let Some(Claim { stage, wants, pass }) = self.claims.remove(&id) else { return };
+        match stage {
+            Stage::ForShare(want, bounds, number) => return self.shares.remove(want, bounds, number),
+            Stage::ForPermit(bounds, number) => _ = self.for_permit.remove(bounds, number),
+            Stage::Permitted => _ = self.permits.remove(&id),
+        }
+        self.shares.discount(&wants, pass);
+    }
+
+    /// Each with whether it has its permit.
+    pub fn claimants(&self) -> impl Iterator<Item = (TxnId, bool)> {
+        self.claims.iter().map(|(&id, claim)| (id, matches!(claim.stage, Stage::Permitted)))
+    }
+
+    fn has_room(&self, cx: &Context) -> bool {
+        self.permits.len() < cx.settings.limits.paused_bodies
+    }
+}
+
+fn share(cx: &Context) -> usize {
+    cx.settings.limits.paused_bodies.div_ceil(SHARE_PART)
+}
