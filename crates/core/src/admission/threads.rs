@@ -25,22 +25,22 @@ const MOST_COUNTED: usize = 16;
 #[derive(Default)]
 pub(crate) struct Threads {
     /// All that have a permit, or wait for one.
-    claims: Map<TxnId, Claim>,
+    claims: Map<TxnId, Claimant>,
     permits: BTreeSet<TxnId>,
     /// It counts those that have a permit, or wait only for that.
     shares: Shares<()>,
     for_permit: DeadlineQueue<()>,
 }
 
-struct Claim {
-    stage: Stage,
+struct Claimant {
+    stage: PermitStage,
     /// The first objects that it is known to want.
     wants: Vec<Want>,
     pass: Pass,
 }
 
 #[derive(Clone, Copy)]
-enum Stage {
+enum PermitStage {
     ForShare(Want, TimeBounds, u64),
     ForPermit(TimeBounds, u64),
     Permitted,
@@ -50,31 +50,31 @@ impl Threads {
     /// Whether it has a permit. If not, it waits for [`Threads::next`].
     pub fn ask(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, wants: &[Want]) -> bool {
         if let Some(claim) = self.claims.get(&id) {
-            return matches!(claim.stage, Stage::Permitted);
+            return matches!(claim.stage, PermitStage::Permitted);
         }
         let wants = wants[..wants.len().min(MOST_COUNTED)].to_vec();
         let stage = if let Some(want) = self.shares.obstacle(&wants, share(cx)) {
-            Stage::ForShare(want, bounds, self.shares.wait(want, id, bounds, ()))
+            PermitStage::ForShare(want, bounds, self.shares.wait(want, id, bounds, ()))
         } else {
             self.shares.count(&wants, Pass::Unopposed);
             match self.has_room(cx) && self.for_permit.is_empty() {
-                true => Stage::Permitted,
-                false => Stage::ForPermit(bounds, self.for_permit.push(id, bounds, ())),
+                true => PermitStage::Permitted,
+                false => PermitStage::ForPermit(bounds, self.for_permit.push(id, bounds, ())),
             }
         };
-        self.claims.insert(id, Claim { stage, wants, pass: Pass::Unopposed });
+        self.claims.insert(id, Claimant { stage, wants, pass: Pass::Unopposed });
         match stage {
-            Stage::Permitted => _ = self.permits.insert(id),
+            PermitStage::Permitted => _ = self.permits.insert(id),
             _ => cx.reached(Rare::BodyWaitsForThreadPermit),
         }
-        matches!(stage, Stage::Permitted)
+        matches!(stage, PermitStage::Permitted)
     }
 
     /// For a body that has a thread already.
     pub fn take(&mut self, id: TxnId) {
         self.claims.entry(id).or_insert_with(|| {
             self.permits.insert(id);
-            Claim { stage: Stage::Permitted, wants: Vec::new(), pass: Pass::Unopposed }
+            Claimant { stage: PermitStage::Permitted, wants: Vec::new(), pass: Pass::Unopposed }
         });
     }
 
@@ -112,10 +112,10 @@ impl Threads {
             let claim = self.claims.get_mut(&id).expect("it waits");
             claim.pass = Pass::WaitedFor(want);
             self.shares.count(&claim.wants, claim.pass);
-            claim.stage = Stage::ForPermit(bounds, self.for_permit.push(id, bounds, ()));
+            claim.stage = PermitStage::ForPermit(bounds, self.for_permit.push(id, bounds, ()));
         }
         let (id, ..) = self.has_room(cx).then(|| self.for_permit.pop(cx.now))??;
-        self.claims.get_mut(&id).expect("it waits").stage = Stage::Permitted;
+        self.claims.get_mut(&id).expect("it waits").stage = PermitStage::Permitted;
         self.permits.insert(id);
         Some(id)
     }
@@ -137,18 +137,18 @@ impl Threads {
 
     #[inline(never)]
     fn remove(&mut self, id: TxnId) {
-        let Some(Claim { stage, wants, pass }) = self.claims.remove(&id) else { return };
+        let Some(Claimant { stage, wants, pass }) = self.claims.remove(&id) else { return };
         match stage {
-            Stage::ForShare(want, bounds, number) => return self.shares.remove(want, bounds, number),
-            Stage::ForPermit(bounds, number) => _ = self.for_permit.remove(bounds, number),
-            Stage::Permitted => _ = self.permits.remove(&id),
+            PermitStage::ForShare(want, bounds, number) => return self.shares.remove(want, bounds, number),
+            PermitStage::ForPermit(bounds, number) => _ = self.for_permit.remove(bounds, number),
+            PermitStage::Permitted => _ = self.permits.remove(&id),
         }
         self.shares.discount(&wants, pass);
     }
 
     /// Each with whether it has its permit.
     pub fn claimants(&self) -> impl Iterator<Item = (TxnId, bool)> {
-        self.claims.iter().map(|(&id, claim)| (id, matches!(claim.stage, Stage::Permitted)))
+        self.claims.iter().map(|(&id, claim)| (id, matches!(claim.stage, PermitStage::Permitted)))
     }
 
     fn has_room(&self, cx: &Context) -> bool {
