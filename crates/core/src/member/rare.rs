@@ -60,6 +60,8 @@ pub(super) struct RareTxn {
     pub may_have_ended_hub: bool,
     /// How often it has stood aside, and then a thread came to it.
     pub threads_met: u8,
+    /// It has given up its last run, which had paused, for a backlog.
+    pub has_left_thread: bool,
     pub revocations: u8,
     /// A revocation has already been counted as the retry that is to come.
     pub retry_counted: bool,
@@ -122,6 +124,7 @@ impl Usual for RareTxn {
         is_cancelled: false,
         may_have_ended_hub: false,
         threads_met: 0,
+        has_left_thread: false,
         revocations: 0,
         retry_counted: false,
         strayed: false,

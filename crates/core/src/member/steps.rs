@@ -190,6 +190,7 @@ impl LocalMember {
         txn.abandon_run(cx);
         txn.count_retry(cx);
         txn.contention.count_conflict();
+        txn.rare.edit().has_left_thread = true;
         self.kept.release(id);
         self.threads.release(id);
         self.places.leave(&txn.place);

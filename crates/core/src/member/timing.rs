@@ -147,6 +147,7 @@ impl LocalMember {
         self.kept.release(id);
         self.txns[id].lose_run(cx);
         self.txns[id].contention.count_conflict();
+        self.txns[id].rare.edit().has_left_thread = true;
         self.proceed(cx, id);
     }
 

@@ -66,7 +66,9 @@ impl<B: Body> World<B> {
         real.sleeps = matches!(progress, Progress::Paused(Pause::Waker));
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
-                return self.process_mut(id).expect("the node is up").threads.release(run);
+                let process = self.process_mut(id).expect("the node is up");
+                process.node.client_mut().body_sleeps(run);
+                return process.threads.release(run);
             }
             Progress::Paused(Pause::Step(step, ..)) => step,
             Progress::Finished(step, returned) => {
