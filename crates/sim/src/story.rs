@@ -304,6 +304,11 @@ impl Txn {
         Txn { discovers_from: self.discovers_from.or(Some(self.steps.len())), ..self }
     }
 
+    /// For one with no steps, which is only to show that the cluster works.
+    pub fn probing(self) -> Txn {
+        Txn { reads: Reads::Probing, ..self }
+    }
+
     /// A slow turn is taken from it though it declares its objects, as from a Redis client's `WATCH`.
     pub fn revocable(self) -> Txn {
         Txn { reads: Reads::Revocable, ..self }

@@ -7,6 +7,7 @@
 //! | [`snapshots`] | read-only transactions, which take no turn |
 //! | [`crowds`] | the objects at which several undeclared bodies have just begun |
 //! | [`waiters`] | requests that are kept until something that their body read is different |
+//! | [`probes`] | reads of nothing, which ask whether the cluster works |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`guests`] | the seats that it has lent, and what their tenants may say, hold and add |
@@ -41,6 +42,7 @@ mod inspect;
 mod object_table;
 mod postponed;
 mod prefetch;
+mod probes;
 mod procedures;
 mod rebuilding;
 mod requests;
@@ -60,9 +62,7 @@ use crate::log::{Epochs, Log};
 use crate::types::Rare;
 use crate::types::client::Failure;
 use crate::types::line::UserId;
-use crate::types::messages::{
-    Cutoff, Destination, Down, Level, ObjectTransfer, ToHub, ToMember, Up, ValueSource,
-};
+use crate::types::messages::{Destination, Down, Level, ObjectTransfer, ToHub, ToMember, Up, ValueSource};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};
@@ -73,6 +73,7 @@ use flow_control::FlowControl;
 use guests::{Holds, Overdraft, Rations, Seats};
 use object_table::ObjectTable;
 use postponed::Postponed;
+use probes::Probes;
 use procedures::Procedures;
 use rebuilding::AwaitingRebuild;
 use roll_calls::{HeadCount, RollCalls};
@@ -97,6 +98,7 @@ pub(crate) struct Hub {
     waiters: Waiters,
     roll_calls: RollCalls,
     head_count: HeadCount,
+    probes: Probes,
     sessions: SessionTable,
     seats: Seats,
     holds: Holds,
@@ -133,6 +135,7 @@ impl Hub {
             waiters: Waiters::new(view.hubs().filter(|&hub| hub != cx.me).collect()),
             roll_calls: RollCalls::new(view.clone()),
             head_count: HeadCount::new(view.clone(), cell),
+            probes: Probes::default(),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             seats: Seats::new(cx, view, cell.into()),
             holds: Holds::default(),
@@ -224,6 +227,10 @@ impl Hub {
             }
             ToHub::Request(request)
                 if request.is_for_client() && self.turns_away(cx, member_index, &request) => {}
+            ToHub::Request(request) if self.is_probe(member_index, &request) => {
+                let asker = (member_index, self.sessions.session(member_index));
+                self.probes.take(cx, asker, request.ask, &mut self.head_count, self.epochs.open())
+            }
             ToHub::Request(request) if request.source != ValueSource::Turn => {
                 self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
             }
@@ -240,7 +247,7 @@ impl Hub {
             ToHub::Abandoned(txn) => self.abandoned.note(member_index, txn),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
-            ToHub::WantEpoch => _ = self.epochs.want(),
+            ToHub::WantEpoch => self.probes.note_sync(self.epochs.want()),
             ToHub::ReleaseToken(txn) => {
                 self.resting.release_token(member_index, txn);
                 if let Some(token_id) = self.sessions.release_token(member_index, txn) {
@@ -361,8 +368,9 @@ impl Hub {
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.turns, &self.sessions, self.parent);
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
+        let probes = self.probes.tick(cx, &self.head_count, &mut self.epochs, &self.sessions);
         let feed = self.epochs.trim_feed(cx, log);
-        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count).min(feed);
+        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count).min(probes).min(feed);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check
             .min(self.tick.advance(cx, &self.sessions))
@@ -386,35 +394,6 @@ impl Hub {
         } else if self.sessions.memory().is_none() && self.epochs.open() == self.first_epoch {
             self.epochs.want();
         }
-    }
-
-    /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.
-    fn cut_off_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
-        // A refusal stands only once it is acknowledged. The epoch brings the news of room first, if there is any.
-        if let Some(until) = log.fullness_is_open_until(cx.now) {
-            self.epochs.want();
-            return until;
-        }
-        let must_close = self.epochs.must_close(log);
-        let due = match must_close {
-            true => self.epochs.due(cx, log, view_is_ending),
-            false if self.epochs.has_records() || self.snapshots.is_wanted() => {
-                self.roll_calls.due(cx, self.epochs.open())
-            }
-            false => Time::NEVER,
-        };
-        if cx.now < due {
-            return due;
-        }
-        if must_close {
-            self.snapshots.take(cx, Cutoff::closing(self.epochs.open()), &self.table);
-            self.epochs.close(cx);
-        } else {
-            let cutoff = self.epochs.cut_off();
-            self.snapshots.take(cx, cutoff, &self.table);
-            self.roll_calls.call(cx, cutoff);
-        }
-        Time::NEVER
     }
 
     /// Moves wait queues and turns along until nothing more can happen in this poll.

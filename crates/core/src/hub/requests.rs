@@ -4,7 +4,7 @@ use super::Hub;
 use crate::admission::Waiting;
 use crate::context::Context;
 use crate::directory::Decision;
-use crate::types::messages::{Admission, Claim, Request, Ticket, TurnRequest, Up};
+use crate::types::messages::{Admission, Claim, Request, Ticket, TurnRequest, Up, ValueSource};
 use crate::types::{MemberIndex, Rare};
 
 impl Hub {
@@ -23,6 +23,14 @@ impl Hub {
             cx.reached(Rare::RequestWaitsInAdmissionQueue);
             self.admission_queue.wait(waiting);
         }
+    }
+
+    /// Among several hubs a count would cost each as many packets as an epoch, so there it is a read like any other.
+    pub(super) fn is_probe(&self, member_index: MemberIndex, request: &TurnRequest) -> bool {
+        request.wants.is_empty()
+            && request.source == ValueSource::Snapshot
+            && self.view.cells.len() == 1
+            && !self.sessions.is_guest(member_index)
     }
 
     pub(super) fn waiting(&self, cx: &Context, member_index: MemberIndex, request: TurnRequest) -> Waiting {

@@ -9,9 +9,10 @@
 //!
 //! Invariant: a hub that does not answer closes the epoch. That acknowledges the same reads, by way of the disks.
 
+use super::Hub;
 use super::sessions::SessionTable;
 use crate::context::Context;
-use crate::log::Epochs;
+use crate::log::{Epochs, Log};
 use crate::types::messages::{Cutoff, ToHub, ToMember};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -19,6 +20,37 @@ use crate::types::{CellId, Epoch, MemberIndex, NodeId, Rare, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+
+impl Hub {
+    /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.
+    pub(super) fn cut_off_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
+        // A refusal stands only once it is acknowledged. The epoch brings the news of room first, if there is any.
+        if let Some(until) = log.fullness_is_open_until(cx.now) {
+            self.epochs.want();
+            return until;
+        }
+        let must_close = self.epochs.must_close(log);
+        let due = match must_close {
+            true => self.epochs.due(cx, log, view_is_ending),
+            false if self.epochs.has_records() || self.snapshots.is_wanted() => {
+                self.roll_calls.due(cx, self.epochs.open())
+            }
+            false => Time::NEVER,
+        };
+        if cx.now < due {
+            return due;
+        }
+        if must_close {
+            self.snapshots.take(cx, Cutoff::closing(self.epochs.open()), &self.table);
+            self.epochs.close(cx);
+        } else {
+            let cutoff = self.epochs.cut_off();
+            self.snapshots.take(cx, cutoff, &self.table);
+            self.roll_calls.call(cx, cutoff);
+        }
+        Time::NEVER
+    }
+}
 
 /// The calls that this hub has made.
 pub(super) struct RollCalls {
@@ -73,6 +105,8 @@ pub(super) struct HeadCount {
     number: u64,
     began: Time,
     missing: usize,
+    /// A [probe](super::probes) waits for the next.
+    is_wanted: bool,
     members: Vec<Attendance>,
     /// Each hub's last call: those that the latest count is for, and those that came later.
     serving: BTreeMap<NodeId, Cutoff>,
@@ -94,6 +128,7 @@ impl HeadCount {
             number: 0,
             began: Time(0),
             missing: 0,
+            is_wanted: false,
             members: vec![Attendance::default(); members],
             serving: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -123,6 +158,22 @@ impl HeadCount {
         self.ask(cx, member_index, sessions);
     }
 
+    /// Makes sure that another count will begin, and returns its number.
+    pub fn want(&mut self) -> u64 {
+        self.is_wanted = true;
+        self.number + 1
+    }
+
+    /// The last count at which enough have answered.
+    pub fn completed(&self) -> u64 {
+        self.number - u64::from(self.missing > 0)
+    }
+
+    /// For how long a read waits for a count, before an epoch is closed for it.
+    pub fn patience(cx: &Context) -> Duration {
+        cx.settings.timing.widest_rtt + cx.settings.timing.turn_deadline / 8
+    }
+
     /// What the member was last asked may have been lost. A guest vouches for no view, and is never asked.
     pub fn note_attached(&mut self, cx: &mut Context, member_index: MemberIndex, sessions: &SessionTable) {
         if let Some(head) = self.members.get_mut(usize::from(member_index.0)) {
@@ -133,7 +184,7 @@ impl HeadCount {
 
     /// Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context, epochs: &mut Epochs, sessions: &SessionTable) -> Time {
-        if self.serving.is_empty() && self.waiting.is_empty() {
+        if self.serving.is_empty() && self.waiting.is_empty() && !self.is_wanted {
             return Time::NEVER;
         }
         if self.missing == 0 || cx.planted(Bug::AnswerRollCallAlone) {
@@ -141,7 +192,7 @@ impl HeadCount {
                 cx.send_now(hub, ToHub::RollCallAnswer(cutoff));
             }
             self.waiting.retain(|_, cutoff| cutoff.epoch == epochs.open());
-            if self.waiting.is_empty() {
+            if self.waiting.is_empty() && !self.is_wanted {
                 return Time::NEVER;
             }
             let due = self.began + interval(cx, &self.view);
@@ -151,7 +202,7 @@ impl HeadCount {
             self.begin(cx, sessions);
         }
         // The log can do without most of a cell. The count stays open, so later calls are not held up this long.
-        let overdue = self.began + cx.settings.timing.widest_rtt + cx.settings.timing.turn_deadline / 8;
+        let overdue = self.began + HeadCount::patience(cx);
         if cx.now < overdue {
             return overdue;
         }
@@ -167,7 +218,7 @@ impl HeadCount {
 
     fn begin(&mut self, cx: &mut Context, sessions: &SessionTable) {
         (self.number, self.began, self.missing) = (self.number + 1, cx.now, self.needed);
-        self.serving = std::mem::take(&mut self.waiting);
+        (self.serving, self.is_wanted) = (std::mem::take(&mut self.waiting), false);
         (0..self.members.len()).for_each(|index| self.ask(cx, MemberIndex(index as u16), sessions));
     }
 

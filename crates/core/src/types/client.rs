@@ -137,6 +137,9 @@ pub enum Reads {
     Pinned,
     /// It locks them, and deletes what has ended. So no [hush](crate::ClientSide::hush) holds it up.
     Sweeping,
+    /// As for a snapshot. If it declares nothing, its answer shows only that the cluster works, and may come before that of
+    /// an earlier write.
+    Probing,
 }
 
 /// What the driver knows of a body before it runs.

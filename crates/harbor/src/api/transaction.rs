@@ -122,6 +122,12 @@ impl<'a> Transaction<'a> {
         Transaction { reads: Reads::Pinned, ..self }
     }
 
+    /// For a read of no key, which is only to show that the cluster works.
+    #[doc(hidden)]
+    pub fn probing(self) -> Self {
+        Transaction { reads: Reads::Probing, ..self }
+    }
+
     /// For a body that only deletes expired keys.
     pub(super) fn sweeping(self) -> Self {
         Transaction { reads: Reads::Sweeping, ..self }

@@ -285,7 +285,7 @@ impl<B: Body> World<B> {
         self.poll_soon(node);
     }
 
-    pub(crate) fn want_sync(&mut self, node: NodeId) {
+    pub fn want_sync(&mut self, node: NodeId) {
         self.give(node, Input::WantSync);
     }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use harbor_core::Epoch;
-use harbor_sim::DiskTrouble;
+use harbor_sim::{DiskTrouble, Ticket};
 
 fn watermark(story: &Story) -> Epoch {
     story.node(story.view().cells[0].hub).expect("the hub is up").status().log.watermark
@@ -118,4 +118,45 @@ fn a_turn_that_was_confirmed_by_a_roll_call_has_a_deadline_again() {
     let (_, member) = story.hub_and_member();
     story.commit(member, txn().read("berth").reveal("berth").work(ms(500)).revocable());
     assert_eq!(story.reached(Rare::TurnRevoked), 1);
+}
+
+fn probe(story: &mut Story, node: NodeId) -> Ticket {
+    story.submit(node, txn().probing())
+}
+
+#[test]
+fn a_probe_beside_writes_waits_only_for_older_epochs_and_for_a_sync_that_was_asked_for() {
+    for mut story in [Story::new(1), Story::new(3), Story::new(5)] {
+        let node = *story.nodes().last().unwrap();
+        story.commit(node, txn().set("berth", 1));
+        slow_all_disks(&mut story);
+        let write = story.submit(node, txn().set("berth", 2));
+        story.run_for(ms(5));
+        for waits in [false, true] {
+            let probe = probe(&mut story, node);
+            story.run_for(ms(30));
+            assert_eq!((story.outcome(probe).is_none(), story.outcome(write)), (waits, None));
+        }
+        story.expect_commit(write);
+        story.run_for(ms(2000));
+        story.want_sync(node);
+        let probe = probe(&mut story, node);
+        let ended = story.expect_commit(probe);
+        assert!(ended.ended_at - ended.submitted_at >= ms(300));
+    }
+}
+
+#[test]
+fn no_probe_is_answered_where_the_majority_was_cut_off_before_it_came() {
+    for has_member in [false, true] {
+        let mut story = Story::new(5);
+        let (hub, member) = story.hub_and_member();
+        story.commit(member, txn().probing());
+        let minority = &[hub, member][..1 + usize::from(has_member)];
+        story.isolate(minority);
+        let probes = Vec::from_iter(minority.iter().map(|&node| probe(&mut story, node)));
+        for probe in probes {
+            assert_eq!(story.wait_for(probe).outcome, Outcome::Failed(Failure::Unavailable));
+        }
+    }
 }
