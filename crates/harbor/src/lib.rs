@@ -31,7 +31,7 @@
 //! - An `Err` or a panic aborts that transaction alone, with no writes. Like any result, it is returned only
 //!   once all that the body read is durable.
 //! - Bodies run on the node's own threads. One that waits for an object that it has not declared keeps its thread. A node lets
-//!   [`MAX_PAUSED_BODIES`] do that at once, and further ones wait to start. For those that wait in [`Tx::block_on`] a process has [`MAX_KEPT_THREADS`].
+//!   [`MAX_PAUSED_BODIES`] do that at once, and further ones wait to start, or start over. For those that wait in [`Tx::block_on`] a process has [`MAX_KEPT_THREADS`].
 //! - One that blocks or runs long holds up the node for two milliseconds at most.
 //! - Only [`MAX_BUSY_BODIES`] are at work at once, and the others wait or start over. Past the
 //!   time limit (five seconds by default) a body's transaction fails with [`Failure::TimeLimit`]. Waiting for an object,

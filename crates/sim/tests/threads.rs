@@ -282,7 +282,7 @@ fn a_backlog_of_bodies_that_discover_their_objects_waits_without_threads() {
         let tickets = Vec::from_iter((0..1000).map(|number| story.submit(member, chain(number))));
         let most = most_begun(&mut story, member, &tickets);
         assert!((MAX_PAUSED_BODIES / 2..=MAX_PAUSED_BODIES).contains(&most), "{most}");
-        assert_eq!(story.counters().retries == 0, !declares_one);
+        assert!(story.counters().retries <= if declares_one { 2000 } else { 0 });
     }
 }
 

@@ -1,11 +1,12 @@
 //! A bound on the threads that a member's bodies keep while they wait for objects.
 //!
-//! A Rust body that discovers an object keeps its thread until that has come. So it needs a *permit*, from before its run
-//! begins until its record is made. A backlog waits here, with no run. One that has declared objects is taken to keep to
-//! them, and needs a permit only once it has not.
+//! A Rust body that discovers an object keeps its thread until that has come. So it needs a *permit*, which lasts until its
+//! record is made. One that has declared nothing waits here for that before it begins, unless the queue is slow. Any other
+//! asks as it pauses. If there is none, it gives up its run, and begins again once it has what it has found.
+//! After a few such retries it waits here too.
 //!
 //! The bodies on one busy object could come to have all permits. So once the queue is slow, an object has only a
-//! [share](super::shares) of them. A first run beyond that is given up, and its transaction waits for the share.
+//! [share](super::shares) of them. A run beyond that is given up, and its transaction waits for the share.
 //!
 //! Invariant: whoever waits here holds nothing that others can wait for. So the priority token's holder never does.
 
@@ -46,11 +47,20 @@ enum PermitStage {
     Permitted,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Shortage {
+    OfPermits,
+    OfShare,
+}
+
 impl Threads {
-    /// Whether it has a permit. If not, it waits for [`Threads::next`].
+    /// Whether it may go on. If not, it waits for [`Threads::next`].
     pub fn ask(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, wants: &[Want]) -> bool {
         if let Some(claim) = self.claims.get(&id) {
             return matches!(claim.stage, PermitStage::Permitted);
+        }
+        if wants.is_empty() && self.is_slow(cx) {
+            return true;
         }
         let wants = wants[..wants.len().min(MOST_COUNTED)].to_vec();
         let stage = if let Some(want) = self.shares.obstacle(&wants, share(cx)) {
@@ -78,8 +88,8 @@ impl Threads {
         });
     }
 
-    /// Its body has paused for the objects that it has `found`. Returns whether its run should give its thread up.
-    pub fn discover(&mut self, cx: &Context, id: TxnId, found: &[Want]) -> bool {
+    /// Its body has paused for the objects that it has `found`. Returns why its run should give its thread up, if it should.
+    pub fn discover(&mut self, cx: &Context, id: TxnId, found: &[Want]) -> Option<Shortage> {
         let had_permit = self.claims.contains_key(&id);
         let has_room = self.has_room(cx) && self.for_permit.is_empty();
         self.take(id);
@@ -88,7 +98,10 @@ impl Threads {
         let meets_backlog = self.shares.obstacle(found, share(cx)).is_some();
         self.shares.count(found, claim.pass);
         claim.wants.extend_from_slice(found);
-        !had_permit && !has_room || meets_backlog && (self.shares.has_waiters() || self.is_slow(cx))
+        if meets_backlog && (self.shares.has_waiters() || self.is_slow(cx)) {
+            return Some(Shortage::OfShare);
+        }
+        (!had_permit && !has_room).then_some(Shortage::OfPermits)
     }
 
     /// The holders of permits that might be beyond an object's share, if the queue is slow. Youngest first.

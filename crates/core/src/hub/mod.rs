@@ -62,7 +62,9 @@ use crate::log::{Epochs, Log};
 use crate::types::Rare;
 use crate::types::client::Failure;
 use crate::types::line::UserId;
-use crate::types::messages::{Destination, Down, Level, ObjectTransfer, ToHub, ToMember, Up, ValueSource};
+use crate::types::messages::{
+    Cutoff, Destination, Down, Level, ObjectTransfer, ToHub, ToMember, Up, ValueSource,
+};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};

@@ -30,7 +30,7 @@ impl Txn {
             cx.note_handed(bytes);
         }
         let was_late = self.rare.was_late;
-        self.rare.edit_if_set(|rare| (rare.was_late, rare.has_left_thread) = (false, false));
+        self.rare.edit_if_set(|rare| (rare.was_late, rare.awaits_permit) = (false, false));
         let handing = match self.hold() {
             Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
             _ if self.refused_bytes().is_some() => Handing::Refused,

@@ -60,8 +60,10 @@ pub(super) struct RareTxn {
     pub may_have_ended_hub: bool,
     /// How often it has stood aside, and then a thread came to it.
     pub threads_met: u8,
-    /// It has given up its last run, which had paused, for a backlog.
-    pub has_left_thread: bool,
+    /// It has given up its last run, and the next begins only with a [permit](crate::admission::Threads).
+    pub awaits_permit: bool,
+    /// Its body has waited for something of its own.
+    pub has_slept: bool,
     pub revocations: u8,
     /// A revocation has already been counted as the retry that is to come.
     pub retry_counted: bool,
@@ -124,7 +126,8 @@ impl Usual for RareTxn {
         is_cancelled: false,
         may_have_ended_hub: false,
         threads_met: 0,
-        has_left_thread: false,
+        awaits_permit: false,
+        has_slept: false,
         revocations: 0,
         retry_counted: false,
         strayed: false,

@@ -135,27 +135,22 @@ impl LocalMember {
         let needed = txn.run.iter().flat_map(Run::needs);
         let found = Wants::from_iter(needed.filter(|&want| !txn.has(Want { mode: Mode::Read, ..want })));
         let is_paused = txn.run.as_ref().is_some_and(|run| !matches!(run.state, RunState::Finished(_)));
-        // One that has declared nothing, and has no permit, has slept. It would only do that again.
-        let may_lack_permit = txn.place.declared.is_empty() || !txn.may_step_back();
-        if is_paused && txn.place.needs_permit && may_lack_permit {
-            self.threads.take(id);
-        }
-        let lacks_permit = is_paused && txn.place.needs_permit && self.threads.discover(cx, id, &found);
-        let gives_up_thread = lacks_permit && txn.may_give_up_thread();
+        let shortage = (is_paused && txn.place.needs_permit).then(|| self.threads.discover(cx, id, &found));
+        let shortage = shortage.flatten().filter(|_| txn.may_give_up_thread());
         let backlog = self.places.discover(cx, &mut txn.place, found.into_iter());
         // Reservations at its hub would not keep other cells' writers out. A crowd needs none.
         let needs_reservations = self.has_lone_hub || !txn.may_join_crowd();
         txn.rare.edit().has_met_storm |= needs_reservations && self.places.has_met_storm(&txn.place);
         let backlog = backlog.filter(|_| txn.may_step_back());
-        if backlog.is_none() && !gives_up_thread && self.extend_turn(cx, id) {
+        if backlog.is_none() && shortage.is_none() && self.extend_turn(cx, id) {
             return;
         }
         self.let_go(cx, id);
         self.txns[id].want_what_its_run_needs();
-        match backlog {
-            Some(want) => self.step_back(cx, id, want),
-            None if gives_up_thread => self.give_up_thread(cx, id),
-            None => {
+        match (backlog, shortage) {
+            (Some(want), _) => self.step_back(cx, id, want),
+            (None, Some(shortage)) => self.give_up_thread(cx, id, shortage),
+            (None, None) => {
                 self.join_crowd(id);
                 self.proceed_out_of_turn(cx, id)
             }
@@ -176,6 +171,7 @@ impl LocalMember {
         }
         self.sleep(cx, id, span);
         self.threads.release(id);
+        self.txns[id].rare.edit().has_slept = true;
         self.txns[id].rare.edit().strayed = true;
         if !self.may_keep_values(cx, id) {
             self.drop_run(cx, id);
@@ -190,7 +186,7 @@ impl LocalMember {
         txn.abandon_run(cx);
         txn.count_retry(cx);
         txn.contention.count_conflict();
-        txn.rare.edit().has_left_thread = true;
+        txn.rare.edit().awaits_permit = true;
         self.kept.release(id);
         self.threads.release(id);
         self.places.leave(&txn.place);

@@ -11,6 +11,7 @@ use super::hold::Hold;
 use super::run::{Run, RunState};
 use super::session::SessionStage;
 use super::txn::Txn;
+use crate::admission::Shortage;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, MAX_BUSY_BODIES, MAX_RETRIES, RunId, TxnId};
@@ -19,6 +20,8 @@ use std::time::Duration;
 /// A body that takes this many times as long as its own work is kept from running by a fault. All the bodies that a
 /// node lets in cannot do that, even on one core.
 const SLOWEST: u32 = 2 * MAX_BUSY_BODIES as u32;
+/// For want of a thread. That leaves three retries for conflicts, before the priority token.
+const MOST_RUNS_GIVEN_UP: u8 = 3;
 
 impl LocalMember {
     pub fn body_begins(&mut self, cx: &mut Context, id: RunId) -> bool {
@@ -42,6 +45,7 @@ impl LocalMember {
     pub fn body_sleeps(&mut self, id: RunId) {
         if self.run(id).is_some() {
             self.threads.release(id.txn);
+            self.txns[id.txn].rare.edit().has_slept = true;
         }
     }
 
@@ -135,19 +139,23 @@ impl LocalMember {
             let is_paused = txn.run.as_ref().is_some_and(|run| matches!(run.state, RunState::NeedsObjects));
             let waits = matches!(txn.hold(), Hold::Asked | Hold::Asleep) && !txn.takes_snapshot();
             if is_paused && waits && txn.may_give_up_thread() && self.threads.is_beyond_share(cx, id) {
-                self.give_up_thread(cx, id);
+                self.give_up_thread(cx, id, Shortage::OfShare);
             }
         }
     }
 
     #[cold]
-    pub(super) fn give_up_thread(&mut self, cx: &mut Context, id: TxnId) {
+    pub(super) fn give_up_thread(&mut self, cx: &mut Context, id: TxnId, shortage: Shortage) {
         cx.reached(Rare::BodyGivesUpThread);
         self.threads.release(id);
         self.kept.release(id);
-        self.txns[id].lose_run(cx);
-        self.txns[id].contention.count_conflict();
-        self.txns[id].rare.edit().has_left_thread = true;
+        let txn = &mut self.txns[id];
+        txn.lose_run(cx);
+        if shortage == Shortage::OfShare {
+            txn.contention.count_conflict();
+        }
+        txn.rare.edit().awaits_permit =
+            shortage == Shortage::OfShare || txn.trace.retries >= MOST_RUNS_GIVEN_UP;
         self.proceed(cx, id);
     }
 
@@ -207,8 +215,13 @@ impl LocalMember {
 }
 
 impl Txn {
+    /// One that has slept would do so again, and one that has confirmed may have shown what it read.
     pub fn may_give_up_thread(&self) -> bool {
-        self.may_step_back() && !self.uses_token()
+        let has_confirmed = self.run.as_ref().is_some_and(|run| run.rare.confirmations > 0);
+        self.trace.retries < MOST_RUNS_GIVEN_UP
+            && !self.uses_token()
+            && !self.rare.has_slept
+            && !has_confirmed
     }
 
     /// For how long it holds its objects while it waits for its first thread. Where the hub would not revoke the turn,

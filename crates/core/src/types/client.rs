@@ -151,8 +151,8 @@ pub struct BodyTraits {
     pub keeps_thread: bool,
 }
 
-/// How many Rust bodies of one node wait at once for keys that they have not declared. Each keeps a thread meanwhile.
-pub const MAX_PAUSED_BODIES: usize = 80;
+/// How many Rust bodies of one node wait at once for keys that they have not declared, by default. Each keeps a thread meanwhile.
+pub const MAX_PAUSED_BODIES: usize = 72;
 
 /// What a [hush](crate::Client::hush) holds up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
