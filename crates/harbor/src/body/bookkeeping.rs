@@ -16,22 +16,31 @@ pub(super) fn bookkeeping<'a>(changes: impl Iterator<Item = (&'a Value, &'a Valu
     for (old, new) in changes {
         for (bucket, sign) in [(old, -1), (new, 1)] {
             growth += sign * bucket.len() as isize;
-            for (key, envelope, place) in keys::entries(bucket).flatten() {
-                let (bytes, data) = match PartId::of(key) {
-                    _ if envelope.kind == Kind::Placeholder && !old.is_empty() => continue,
-                    Some(part) => {
-                        (item_bytes(part, Bytes { bucket: bucket.clone(), place }), &mut users_data)
-                    }
-                    None if key.hidden => (key.name.len() + place.len(), &mut own_data),
-                    None => (key.name.len() + place.len(), &mut users_data),
-                };
-                *data += sign * bytes as isize;
-            }
+            let [users, own] = match keys::plain_entry(bucket) {
+                Some((key, place)) => [key.name.len() + place.len(), 0],
+                None => data_in(bucket, old.is_empty()),
+            };
+            (users_data, own_data) = (users_data + sign * users as isize, own_data + sign * own as isize);
         }
     }
     let rest = growth - users_data - own_data;
     // The library's own records may take its place.
     if users_data > 0 { rest } else { rest.max(0) }
+}
+
+/// The users' bytes, and the library's own.
+#[inline(never)]
+fn data_in(bucket: &Value, is_new: bool) -> [usize; 2] {
+    let [mut users, mut own] = [0; 2];
+    for (key, envelope, place) in keys::entries(bucket).flatten() {
+        match PartId::of(key) {
+            _ if envelope.kind == Kind::Placeholder && !is_new => {}
+            Some(part) => users += item_bytes(part, Bytes { bucket: bucket.clone(), place }),
+            None if key.hidden => own += key.name.len() + place.len(),
+            None => users += key.name.len() + place.len(),
+        }
+    }
+    [users, own]
 }
 
 #[cfg(test)]

@@ -63,15 +63,9 @@ impl Tx {
         losses: &Losses,
         body: impl FnOnce(&mut Tx) -> Result<T>,
     ) -> Result<T> {
-        if losses.was_behind.load(Relaxed) && self.handle.has_token() {
-            self.upgrade(i64::MAX)?;
-            self.expiry.horizon = self.time() + LEAD;
-        } else {
-            let first = self.upgrade(self.time())?;
-            // More may expire during each trip, so the second is for all that can.
-            if !first.is_empty() && self.expiring_before(self.time()).any(|object| !first.contains(&object)) {
-                self.upgrade(i64::MAX)?;
-            }
+        let outwaits = losses.was_behind.load(Relaxed) && self.handle.has_token();
+        if outwaits || !self.was_given_only_plain_buckets() {
+            self.prepare_for_expiries(outwaits)?;
         }
         let (given, result) = (self.object_count(), body(self));
         if self.is_abandoned() {
@@ -81,6 +75,21 @@ impl Tx {
             losses.discoveries.fetch_add(self.object_count().saturating_sub(given), Relaxed);
         }
         result
+    }
+
+    #[inline(never)]
+    fn prepare_for_expiries(&mut self, outwaits: bool) -> Result<()> {
+        if outwaits {
+            self.upgrade(i64::MAX)?;
+            self.expiry.horizon = self.time() + LEAD;
+            return Ok(());
+        }
+        let first = self.upgrade(self.time())?;
+        // More may expire during each trip, so the second is for all that can.
+        if !first.is_empty() && self.expiring_before(self.time()).any(|object| !first.contains(&object)) {
+            self.upgrade(i64::MAX)?;
+        }
+        Ok(())
     }
 
     /// Before the body: gives up what it holds, and after `pause` takes a snapshot in which it can read on.

@@ -72,6 +72,12 @@ impl Tx {
     /// Before its writes are committed: adds to the maps' tallies, and puts on the garbage list each large collection that
     /// this run leaves with no root.
     pub(super) fn settle_collections(&mut self) -> Result<()> {
+        let has_none = self.later_growth.is_empty() && self.founded.is_empty();
+        if has_none && self.was_given_only_plain_buckets() { Ok(()) } else { self.settle_some_collections() }
+    }
+
+    #[inline(never)]
+    fn settle_some_collections(&mut self) -> Result<()> {
         if !self.later_growth.is_empty() {
             settle_growth(self)?;
         }

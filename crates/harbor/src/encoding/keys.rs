@@ -124,6 +124,16 @@ impl Hasher {
         changed: Key,
         stored: Option<(Envelope, &[u8])>,
     ) -> Result<Value> {
+        let is_alone = bucket.is_empty() || plain_entry(bucket).is_some_and(|(key, _)| key == changed);
+        let plain = stored.filter(|(envelope, _)| is_alone && *envelope == Envelope::default());
+        match plain.and_then(|(_, value)| plain_bucket(changed, value)) {
+            Some(bucket) => Ok(bucket),
+            None => self.replace_any(bucket, changed, stored),
+        }
+    }
+
+    #[inline(never)]
+    fn replace_any(&self, bucket: &[u8], changed: Key, stored: Option<(Envelope, &[u8])>) -> Result<Value> {
         match entries(bucket).all(|entry| entry.is_ok_and(|(key, ..)| key == changed)) {
             true => replace(&[], changed, stored),
             false => replace(&self.mended(self.id(changed), bucket), changed, stored),
@@ -169,6 +179,38 @@ pub(crate) fn lone_plain_key(bucket: &[u8]) -> Option<Key<'_>> {
 /// Whether the key is hidden, and the envelope.
 type Header = (bool, Envelope);
 
+/// The key and the place of its value, if the bucket is *plain*: it has one short key, with a small value and no header.
+/// Most are, and a run that has only those skips all that looks for expiries and collections.
+pub(crate) fn plain_entry(bucket: &[u8]) -> Option<(Key<'_>, Range<usize>)> {
+    let (&head, rest) = bucket.split_first().filter(|(head, _)| *head & 0x81 == 0)?;
+    let (name, rest) = rest.split_at_checked(usize::from(head / 2))?;
+    let (length, value) = match *rest {
+        [low @ ..0x80, ref value @ ..] => (usize::from(low), value),
+        [low, high @ ..0x80, ref value @ ..] => (usize::from(low & 0x7f) | usize::from(high) << 7, value),
+        _ => return None,
+    };
+    (value.len() == length).then(|| (Key { name, hidden: false }, bucket.len() - length..bucket.len()))
+}
+
+pub(crate) fn is_plain_or_empty(bucket: &[u8]) -> bool {
+    bucket.is_empty() || plain_entry(bucket).is_some()
+}
+
+/// `None` if it would not be plain, or not fit on the stack.
+fn plain_bucket(key: Key, value: &[u8]) -> Option<Value> {
+    let (mut bytes, named) = ([0; 256], 1 + key.name.len());
+    let start = named + if value.len() < 0x80 { 1 } else { 2 };
+    if key.hidden || key.name.len() >= 0x40 || start + value.len() > bytes.len() {
+        return None;
+    }
+    bytes[0] = 2 * key.name.len() as u8;
+    bytes[1..named].copy_from_slice(key.name);
+    // The length's seventh bit says that another byte follows, and it is below 256.
+    (bytes[named], bytes[named + 1]) = (value.len() as u8, 1);
+    bytes[start..][..value.len()].copy_from_slice(value);
+    Some(Value::from(&bytes[..start + value.len()]))
+}
+
 #[inline(always)]
 fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usize>)> {
     let (head, rest) = postcard::take_from_bytes::<usize>(&bucket[start..]).ok()?;
@@ -197,6 +239,14 @@ pub(crate) fn unless_spoiled<T>(read: Result<Option<T>>) -> Result<Option<T>> {
 // Inlined all the way into `get_raw`: passing the envelope up through each call doubled the cost of a read.
 #[inline(always)]
 pub(crate) fn find(bucket: &[u8], wanted: Key) -> Result<Option<(Envelope, Range<usize>)>> {
+    match plain_entry(bucket) {
+        Some((key, place)) => Ok((key == wanted).then_some((Envelope::default(), place))),
+        None => find_in_any(bucket, wanted),
+    }
+}
+
+#[inline(always)]
+fn find_in_any(bucket: &[u8], wanted: Key) -> Result<Option<(Envelope, Range<usize>)>> {
     let mut start = 0;
     while start < bucket.len() {
         let Some((key, envelope, place)) = entry_at(bucket, start) else { return Err(malformed()) };
@@ -248,7 +298,10 @@ impl Names {
     /// Any user may be shown these, so a token is left out.
     pub fn push(&mut self, name: &[u8]) {
         let name = if name.starts_with(REDIS_RECEIPTS) { REDIS_RECEIPTS } else { name };
-        self.0.extend_from_slice(postcard::to_slice(&name.len(), &mut [0; 10]).expect("ten bytes suffice"));
+        match u8::try_from(name.len()) {
+            Ok(length @ ..0x80) => self.0.push(length),
+            _ => self.0.extend_from_slice(postcard::to_slice(&name.len(), &mut [0; 10]).expect("it fits")),
+        }
         self.0.extend_from_slice(name);
     }
 
@@ -295,6 +348,22 @@ mod tests {
     #[test]
     fn plain_bytes_pay_for_no_envelope() {
         assert_eq!(&*replace(&[], Key::plain("k"), plain(b"value")).unwrap(), b"\x02k\x05value");
+    }
+
+    #[test]
+    fn a_plain_bucket_is_written_and_read_like_any_other() {
+        let hasher = Hasher::new(&Secret::random());
+        for (name, length) in
+            (0..70).flat_map(|name| (0..300).chain([16_383, 16_384]).map(move |it| (name, it)))
+        {
+            let (name, value) = (vec![b'k'; name], vec![7; length]);
+            let (key, stored) = (Key::plain(&name), plain(&value));
+            let bucket = replace(&[], key, stored).unwrap();
+            assert_eq!(hasher.replace(&bucket, key, stored).unwrap(), bucket);
+            let entry = entry_at(&bucket, 0).map(|(key, _, place)| (key, place));
+            assert_eq!(plain_entry(&bucket), entry.filter(|_| name.len() < 64 && length < 16_384));
+            assert_eq!(plain_entry(&[&bucket[..], b"\0\0"].concat()), None);
+        }
     }
 
     #[test]
