@@ -93,6 +93,9 @@ fn way(cx: &LinkContext, to: NodeId, lane: Lane) -> Option<NodeId> {
 pub(super) fn forget_silent_ways(cx: &mut LinkContext) {
     let (now, timeout) = (cx.now, cx.settings.timing.suspect_after);
     let (routes, detours) = (&mut cx.outbox.routes.by_peer, &mut cx.outbox.detours.by_peer);
+    if routes.is_empty() && detours.is_empty() {
+        return;
+    }
     routes.retain(|_, route| now - route.heard < timeout * PATIENCE);
     detours.retain(|_, detour| detour.heard.is_none_or(|heard| now - heard < timeout * DETOUR_PATIENCE));
 }

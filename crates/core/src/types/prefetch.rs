@@ -27,9 +27,9 @@ pub(crate) fn item<T>(item: &T) {
 
 /// Every cache line of `item`.
 #[inline]
-pub(crate) fn whole<T>(item: &T) {
+pub fn whole<T: ?Sized>(item: &T) {
     const LINE: usize = 64;
     let base: &[u8] = &[];
-    let start = std::ptr::from_ref(item).addr().wrapping_sub(base.as_ptr().addr());
-    (0..=size_of::<T>().div_ceil(LINE)).for_each(|line| element(base, start.wrapping_add(line * LINE)));
+    let start = std::ptr::from_ref(item).cast::<u8>().addr().wrapping_sub(base.as_ptr().addr());
+    (0..=size_of_val(item).div_ceil(LINE)).for_each(|line| element(base, start.wrapping_add(line * LINE)));
 }

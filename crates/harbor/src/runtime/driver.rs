@@ -301,6 +301,7 @@ impl Driver {
         }
         self.note_view();
         self.mark_directory(&effects);
+        self.runs.prefetch(&effects);
         for effect in effects.drain(..) {
             let Ok(resources) = &mut self.resources else { break };
             match effect {

@@ -10,6 +10,8 @@ use std::time::Duration;
 const PAUSE: Duration = Duration::from_millis(500);
 /// A driver whose pulse is shared runs at least so often. Heartbeats usually see to that.
 pub(super) const BEAT_EVERY: Duration = Duration::from_millis(200);
+/// A beat that follows another so soon, and has no news, is left out.
+const SHORTEST_GAP: Duration = Duration::from_millis(50);
 
 /// The signs of life of one node's driver.
 pub struct Pulse {
@@ -38,7 +40,16 @@ impl Pulse {
     /// A paused machine's clock may show no gap. So this also takes the count of pauses that other nodes have revealed.
     /// A node that is alone has only the wall clock to tell it, whose steps forward it must take for pauses too.
     pub(super) fn beat(&self, now: Time, absences: u64, is_alone: bool) {
-        let (last, wall) = (Time(self.beat_at.load(SeqCst)), is_alone.then(unix_millis));
+        let last = Time(self.beat_at.load(SeqCst));
+        let was_alone = self.overdue_at.load(SeqCst) != i64::MAX;
+        if is_alone || was_alone || now >= last + SHORTEST_GAP || self.absences.load(SeqCst) != absences {
+            self.note_beat(now, last, absences, is_alone);
+        }
+    }
+
+    #[inline(never)]
+    fn note_beat(&self, now: Time, last: Time, absences: u64, is_alone: bool) {
+        let wall = is_alone.then(unix_millis);
         let is_late = now > last + PAUSE || wall.is_some_and(|wall| wall > self.overdue_at.load(SeqCst));
         if self.absences.swap(absences, SeqCst) != absences || is_late {
             self.steady_from.store((now + PAUSE).0, SeqCst);

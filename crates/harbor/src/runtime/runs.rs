@@ -5,11 +5,14 @@ use super::slow_bodies::SlowBodies;
 use super::submission::{Outcome, Submission};
 use super::workers::{Demand, WorkerId, WorkerPool};
 use crate::body::handle::RunHandle;
-use harbor_core::Time;
-use harbor_core::client::{Objects, RunId, TxnId};
+use harbor_core::client::{Call, Objects, RunId, TxnId};
+use harbor_core::{Effect, Time, prefetch};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// A node with more effects at once is seldom asleep.
+const MOST_PREFETCHED: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Runs {
@@ -86,6 +89,15 @@ impl Runs {
 
     pub fn names(&self, txn: TxnId) -> impl Iterator<Item = &[u8]> {
         self.open.get(&txn).into_iter().flat_map(|open| open.submission.names.iter())
+    }
+
+    /// Those that are to run or to end have been out of the cache since they were submitted, or last ran.
+    pub(super) fn prefetch(&self, effects: &[Effect]) {
+        let concerned = effects.iter().take(MOST_PREFETCHED).filter_map(|effect| match effect {
+            Effect::Client(Call::Run(RunId { txn, .. }, ..) | Call::Done(txn, ..)) => self.open.get(txn),
+            _ => None,
+        });
+        concerned.for_each(|open| prefetch(&**open));
     }
 
     /// Whether the run has neither ended nor been abandoned.

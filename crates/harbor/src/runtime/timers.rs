@@ -2,26 +2,28 @@
 
 use super::workers::Callback;
 use harbor_core::Time;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
+/// In the order in which they are due. There are few, and a new one is mostly the last.
 #[derive(Default)]
-pub(super) struct Timers {
-    by_time: BTreeMap<(Time, u64), Callback>,
-    count: u64,
-}
+pub(super) struct Timers(VecDeque<(Time, Callback)>);
 
 impl Timers {
     pub fn insert(&mut self, due: Time, callback: Callback) {
-        self.count += 1;
-        self.by_time.insert((due, self.count), callback);
+        match self.0.back() {
+            Some(&(last, _)) if last > due => {
+                self.0.insert(self.0.partition_point(|it| it.0 <= due), (due, callback))
+            }
+            _ => self.0.push_back((due, callback)),
+        }
     }
 
     pub fn pop_due(&mut self, now: Time) -> Option<Callback> {
-        Some(self.by_time.first_entry().filter(|first| first.key().0 <= now)?.remove())
+        self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, callback)| callback)
     }
 
     pub fn next_due(&self) -> Time {
-        self.by_time.first_key_value().map_or(Time::NEVER, |(&(due, _), _)| due)
+        self.0.front().map_or(Time::NEVER, |&(due, _)| due)
     }
 }
 

@@ -11,11 +11,11 @@ use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
-use harbor_core::Time;
 use harbor_core::client::{
     BodyTraits, Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Timeliness, Trace, TxnId,
 };
 use harbor_core::memory::Excuse;
+use harbor_core::{Time, prefetch};
 
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut open: Box<Open>) {
@@ -103,6 +103,7 @@ impl Driver {
 
     fn start_run(&mut self, id: RunId, objects: Objects, thread: Thread, handing: Handing) {
         let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
+        prefetch(&*open.submission.body);
         let inbox = self.inbox.clone();
         let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
         let Submission { shares_thread: shares, is_rationed, .. } = open.submission;
@@ -255,6 +256,8 @@ impl Driver {
 
     fn finish(&mut self, open: Box<Open>, result: Result<()>, trace: Trace) {
         let Open { submission: Submission { body, done, permit, .. }, running, outcome, .. } = *open;
+        prefetch(&*body);
+        prefetch(&*done);
         running.inspect(|running| running.abandon(&mut self.workers));
         assert!(result.is_err() || outcome.is_some(), "a transaction committed without a run");
         self.workers.call(Box::new(move || {

@@ -145,6 +145,13 @@ impl WorkerPool {
 
     /// The transaction's run has begun, or it has ended.
     pub(in crate::runtime) fn drop_claim(&mut self, txn: TxnId) {
+        if !self.claims.is_empty() {
+            self.drop_any_claim(txn);
+        }
+    }
+
+    #[inline(never)]
+    fn drop_any_claim(&mut self, txn: TxnId) {
         let Some(id) = self.claims.remove(&txn) else { return };
         self.slots[id].is_claimed = false;
         if self.slots[id].state == WorkerState::Asleep {
@@ -164,8 +171,14 @@ impl WorkerPool {
 
     /// The idle workers of other nodes count, since they have their memory until they leave.
     fn may_keep_another(&self) -> bool {
-        self.workers() - self.idle.len() < LEAST_KEPT_THREADS
-            || WORKERS_IN_PROCESS.load(Relaxed) - self.idle.len() < MAX_KEPT_THREADS
+        self.workers() - self.idle.len() < LEAST_KEPT_THREADS || self.process_may_keep_another()
+    }
+
+    /// Out of line, or the count's page would be read ahead of the test above.
+    #[cold]
+    #[inline(never)]
+    fn process_may_keep_another(&self) -> bool {
+        WORKERS_IN_PROCESS.load(Relaxed) - self.idle.len() < MAX_KEPT_THREADS
     }
 
     /// Whether a worker waits with a run of its own.

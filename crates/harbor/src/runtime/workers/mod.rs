@@ -13,11 +13,13 @@
 //!   is a function which it has called, and so its scopes nest.
 
 mod assign;
+mod line;
 mod mailbox;
 
 pub use assign::MAX_KEPT_THREADS;
 use harbor_core::Time;
 use harbor_core::client::{MAX_BUSY_BODIES, RunId, TxnId};
+use line::Line;
 pub(super) use mailbox::{Errand, Letter, Mailbox, Report, Task};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,7 +61,7 @@ pub(super) struct Demand {
 #[derive(Default)]
 pub(crate) struct WorkerPool {
     /// Runs that the poller may start, oldest transaction first.
-    unstarted: BTreeMap<RunId, Demand>,
+    unstarted: Line,
     /// The same, for rationed ones.
     rationed: BTreeMap<RunId, Demand>,
     /// Runs that have the priority token.
@@ -177,12 +179,12 @@ impl WorkerPool {
             Some(&id) => self.hand(id, run, demand.has_token),
             None if demand.has_token => _ = self.dedicated.insert(run),
             None if demand.is_rationed => _ = self.rationed.insert(run, demand),
-            None => _ = self.unstarted.insert(run, demand),
+            None => self.unstarted.insert(run, demand),
         }
     }
 
     pub(super) fn withdraw(&mut self, run: RunId) {
-        if self.unstarted.remove(&run).is_some() {
+        if self.unstarted.remove(run) {
             return;
         }
         self.rationed.remove(&run);
@@ -261,13 +263,18 @@ impl WorkerPool {
 
     /// The oldest run that may start now, given a worker.
     fn next_unstarted(&self) -> Option<(RunId, Demand)> {
-        let rationed =
-            self.rationed.first_key_value().filter(|_| self.rationed_on_threads() < MAX_BUSY_BODIES);
-        let oldest = self.unstarted.first_key_value().into_iter().chain(rationed).min_by_key(|(run, _)| *run);
+        let oldest = if self.rationed.is_empty() { self.unstarted.first() } else { self.oldest_of_both() };
         // If shared runs have all the threads that there are, one must be left to empty.
         let may_pass = || self.set_aside.is_empty() || self.keeps_any();
         let may_start = || self.held_back_until.is_none() && self.has_seat() && may_pass();
-        oldest.filter(|_| may_start()).map(|(&run, &demand)| (run, demand))
+        oldest.filter(|_| may_start())
+    }
+
+    #[inline(never)]
+    fn oldest_of_both(&self) -> Option<(RunId, Demand)> {
+        let rationed = self.rationed.first_key_value().map(|(&run, &demand)| (run, demand));
+        let rationed = rationed.filter(|_| self.rationed_on_threads() < MAX_BUSY_BODIES);
+        self.unstarted.first().into_iter().chain(rationed).min_by_key(|&(run, _)| run)
     }
 
     fn take_unstarted(&mut self, id: WorkerId) -> Option<RunId> {
@@ -314,6 +321,9 @@ impl WorkerPool {
 
     /// Frees the seats of workers that are stuck in abandoned runs. Nothing can give their threads back.
     pub(super) fn replace_stuck(&mut self, now: Time, mut is_wanted: impl FnMut(RunId) -> bool) {
+        if self.awake.len() == usize::from(self.poller.is_some()) {
+            return;
+        }
         let mut room = MOST_REPLACED - self.jobs().filter(|job| job.is_replaced).count();
         for &id in self.awake.iter().filter(|&&id| self.poller != Some(id)) {
             let Some(job) = self.slots[id].job.as_mut().filter(|job| !job.is_replaced) else { continue };
