@@ -139,7 +139,8 @@ fn a_discovering_body_goes_where_the_values_lead_and_writes_what_depends_on_them
 fn any_damage_to_a_value_shows() {
     let generator = Generator::new(&workload("rate = 1\nwrites = [1, 1]\nalways = [0]"), 1, 0);
     let read = |object: u32, value: &[u8]| {
-        let mut run = generator.run(&generator.census(object..object + 1, 0));
+        let census = generator.census(object..object + 1, 0);
+        let mut run = generator.run(&census);
         run.read(value);
         run.seen()[0].tag
     };

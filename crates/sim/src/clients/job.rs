@@ -172,7 +172,8 @@ impl Job {
 
 impl Work {
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {
-        let mut run = self.generator.run(&self.transaction);
+        let (generator, transaction) = (self.generator.clone(), self.transaction.clone());
+        let mut run = generator.run(&transaction);
         let spread_work = if self.quirks.works_first { Duration::ZERO } else { self.transaction.work };
         tx.work(self.transaction.work - spread_work);
         while let Some(mut access) = run.next_access() {

@@ -112,7 +112,8 @@ impl Clients {
         mut value_of: impl FnMut(u32) -> Value,
     ) -> Vec<Seen> {
         let generator = self.generator(node);
-        let mut run = generator.run(&generator.census(objects, at));
+        let census = generator.census(objects, at);
+        let mut run = generator.run(&census);
         while let Some(access) = run.next_access() {
             run.read(&value_of(access.object));
         }

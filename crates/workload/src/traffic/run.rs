@@ -12,22 +12,22 @@ use smallvec::SmallVec;
 /// put run.seen() in the record, and only then hand run.writes() to the store
 /// ```
 #[derive(Clone, Debug)]
-pub struct Run {
-    generator: Generator,
-    transaction: Transaction,
+pub struct Run<'a> {
+    generator: &'a Generator,
+    transaction: &'a Transaction,
     seen: SmallVec<[Seen; 8]>,
     next: Option<u32>,
 }
 
 impl Generator {
     /// Begins one run of the transaction's body.
-    pub fn run(&self, transaction: &Transaction) -> Run {
+    pub fn run<'a>(&'a self, transaction: &'a Transaction) -> Run<'a> {
         let next = transaction.known.first().copied();
-        Run { generator: self.clone(), transaction: transaction.clone(), seen: SmallVec::new(), next }
+        Run { generator: self, transaction, seen: SmallVec::new(), next }
     }
 }
 
-impl Run {
+impl Run<'_> {
     /// The object to read next. The same until [`Run::read`] is called.
     pub fn next_access(&self) -> Option<Access> {
         self.next.map(|object| Access { object, write: self.seen.len() < self.transaction.writes })

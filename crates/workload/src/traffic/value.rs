@@ -71,5 +71,11 @@ impl Values {
 
 fn words(object: u32, tag: Tag) -> impl Iterator<Item = [u8; 8]> {
     let base = mix(tag.0, object.into());
-    std::iter::once(tag.0).chain((0..).map(move |index| mix(base, index))).map(u64::to_le_bytes)
+    std::iter::once(tag.0).chain((0..).map(move |index: u64| filler(base, index))).map(u64::to_le_bytes)
+}
+
+/// Different for each base and for each index, so a word of another value or from another place never passes.
+fn filler(base: u64, index: u64) -> u64 {
+    let word = base.wrapping_add(index).wrapping_mul(0xd134_2543_de82_ef95);
+    word ^ word >> 32
 }

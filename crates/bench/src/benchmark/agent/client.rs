@@ -24,6 +24,7 @@ pub struct Client {
     procedures: Vec<Option<Call>>,
     /// By node: the generators of those whose calls have run here.
     callers: Vec<OnceLock<Box<Generator>>>,
+    key_prefix: Key,
     history: Mutex<Writer>,
     gauges: Gauges,
     /// The objects whose holder some fault wants, each with that fault.
@@ -51,7 +52,10 @@ impl Client {
         let procedures = workload.streams.iter().enumerate().map(|(index, stream)| {
             (stream.access == AccessKind::Procedure).then(|| Procedure::new(format!("stream {index}").leak()))
         });
+        let mut key_prefix = Key { bytes: [0; 22], length: workload.key_prefix.len() };
+        key_prefix.bytes[..key_prefix.length].copy_from_slice(workload.key_prefix.as_bytes());
         Ok(Client {
+            key_prefix,
             procedures: procedures.collect(),
             callers: vec![OnceLock::new(); workload.nodes],
             generator: Generator::new(&workload, seed, harbor.id().0.into()),
@@ -66,10 +70,10 @@ impl Client {
     }
 
     pub fn key(&self, object: u32) -> Key {
-        let mut key = Key { bytes: [0; 22], length: 0 };
-        for part in [&self.workload.key_prefix, itoa::Buffer::new().format(object)] {
-            key.bytes[key.length..][..part.len()].copy_from_slice(part.as_bytes());
-            key.length += part.len();
+        let (mut key, mut rest) = (self.key_prefix, object);
+        key.length += object.checked_ilog10().unwrap_or(0) as usize + 1;
+        for digit in key.bytes[self.key_prefix.length..key.length].iter_mut().rev() {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
         }
         key
     }
@@ -105,23 +109,21 @@ impl Client {
             declared = declared.deadline(Instant::now() + clock.until(deadline));
         }
         let Arrival { number, stream, due } = transaction.arrival;
+        self.unfinished.fetch_add(1, Relaxed);
         let flight = Arc::new(InFlight { client: self.clone(), transaction, slot: Mutex::new(slot) });
         if let Some(&Some(procedure)) = self.procedures.get(usize::from(stream)) {
-            let unfinished = Unfinished::new(self.clone());
             declared.submit_call(procedure, &(self.harbor.id().0, number, due), move |result, trace| {
                 let result = result.map(|tags| flight.note_result(&tags));
                 flight.answer(clock, &result, &trace);
-                drop(unfinished);
                 done(result);
             });
             return Ok(());
         }
-        let (running, unfinished) = (flight.clone(), Unfinished::new(self.clone()));
+        let running = flight.clone();
         declared.submit(
             move |tx| running.run(tx),
             move |result, trace| {
                 flight.answer(clock, &result, &trace);
-                drop(unfinished);
                 done(result);
             },
         );
@@ -139,7 +141,12 @@ impl Client {
         Ok(run.seen().iter().map(|seen| seen.tag.0).collect())
     }
 
-    fn run(&self, tx: &mut Tx, generator: &Generator, transaction: &Transaction) -> harbor::Result<Run> {
+    fn run<'a>(
+        &self,
+        tx: &mut Tx,
+        generator: &'a Generator,
+        transaction: &'a Transaction,
+    ) -> harbor::Result<Run<'a>> {
         let mut run = generator.run(transaction);
         while let Some(Access { object, write }) = run.next_access() {
             let value =
@@ -199,6 +206,7 @@ impl InFlight {
         };
         self.slot.lock().expect("no holder panics").answer(clock.now(), outcome, failure, trace);
         self.client.gauges.get(Gauge::Commits).fetch_add(result.is_ok().into(), Relaxed);
+        self.client.unfinished.fetch_sub(1, Relaxed);
     }
 }
 
@@ -227,6 +235,7 @@ impl Drop for Unfinished {
 }
 
 /// The workload's prefix, and an object's number in decimal.
+#[derive(Clone, Copy)]
 pub struct Key {
     bytes: [u8; 22],
     length: usize,

@@ -220,7 +220,9 @@ impl Slot {
         (STAGES..).zip(Stages::from(trace).0).for_each(|(index, span)| self.put(index, span));
         let outcome = OUTCOMES.iter().position(|&listed| listed == outcome).expect("every outcome is listed");
         let mut verdict = [outcome as u8, trace.retries, 0, 0];
-        postcard::to_slice(&failure, &mut verdict[2..]).expect("a failure is no more than its kind");
+        if failure.is_some() {
+            postcard::to_slice(&failure, &mut verdict[2..]).expect("a failure is no more than its kind");
+        }
         self.put(VERDICT, u32::from_le_bytes(verdict));
     }
 
