@@ -15,10 +15,14 @@ use talc::source::Manual;
 
 const BYTES: usize = 2 << 20;
 const LARGEST_BLOCK: usize = BYTES / 8;
+const SMALL_BLOCK: usize = 1 << 10;
+const WORTH_A_SEARCH: usize = BYTES / 32;
 
 /// Where the page is. Until there is one, an address that no block can have.
 static START: AtomicUsize = AtomicUsize::new(BYTES.wrapping_neg());
 static HEAP: Mutex<Talc<Manual, DefaultBinning>> = Mutex::new(Talc::new(Manual));
+/// Once it has had no room for a small block, it is not searched again until so many more bytes have come back.
+static AWAITED: AtomicUsize = AtomicUsize::new(0);
 static IS_PREFERRED: AtomicBool = AtomicBool::new(false);
 
 /// Says whether new blocks go to the dense page, while it has room. That suits a process that is mostly asleep.
@@ -52,16 +56,22 @@ impl DensePage {
 unsafe impl GlobalAlloc for DensePage {
     /// Never waits for another thread, but fails.
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if layout.size() > LARGEST_BLOCK || !IS_PREFERRED.load(Relaxed) {
+        if layout.size() > LARGEST_BLOCK || !IS_PREFERRED.load(Relaxed) || AWAITED.load(Relaxed) > 0 {
             return null_mut();
         }
+        let Ok(mut heap) = HEAP.try_lock() else { return null_mut() };
         // SAFETY: the caller's layout is not empty.
-        let block = HEAP.try_lock().ok().and_then(|mut heap| unsafe { heap.try_allocate(layout) });
+        let block = unsafe { heap.try_allocate(layout) };
+        if block.is_none() && layout.size() <= SMALL_BLOCK {
+            AWAITED.store(WORTH_A_SEARCH, Relaxed);
+        }
         block.map_or(null_mut(), NonNull::as_ptr)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let mut heap = HEAP.lock().unwrap_or_else(PoisonError::into_inner);
+        AWAITED.store(AWAITED.load(Relaxed).saturating_sub(layout.size()), Relaxed);
         // SAFETY: the caller had it from here, with this layout.
-        unsafe { HEAP.lock().unwrap_or_else(PoisonError::into_inner).deallocate(block, layout) }
+        unsafe { heap.deallocate(block, layout) }
     }
 }
