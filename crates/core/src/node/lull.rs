@@ -1,16 +1,22 @@
 //! A *lull* is a span in which a plain member's views and log have nothing to do, so that a poll can leave them out.
 //!
-//! Invariant: any input that is not for the client ends it, and so does the time that those parts last asked for.
+//! Invariant: any input that may change them ends it, and so does the time that those parts last asked for.
 
 use super::Node;
 use crate::member::NodeHealth;
 use crate::roles::Roles;
 use crate::types::Time;
+use crate::types::messages::{LogMessage, Message, ToLogServer};
 
 #[derive(Clone, Copy)]
 pub(super) struct Lull {
     until: Time,
     health: NodeHealth,
+}
+
+/// For a message to the log or a role. A store's member is pinged in every epoch, and only answers.
+pub(super) fn is_ended_by(message: &Message) -> bool {
+    !matches!(message, Message::Log(LogMessage::Member(ToLogServer::Ping)))
 }
 
 impl Node {

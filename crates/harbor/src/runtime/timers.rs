@@ -4,18 +4,16 @@ use super::workers::Callback;
 use harbor_core::Time;
 use std::collections::VecDeque;
 
-/// In the order in which they are due. There are few, and a new one is mostly the last.
+/// In the order in which they are due. There are few.
 #[derive(Default)]
 pub(super) struct Timers(VecDeque<(Time, Callback)>);
 
 impl Timers {
     pub fn insert(&mut self, due: Time, callback: Callback) {
-        match self.0.back() {
-            Some(&(last, _)) if last > due => {
-                self.0.insert(self.0.partition_point(|it| it.0 <= due), (due, callback))
-            }
-            _ => self.0.push_back((due, callback)),
+        if self.0.front().is_none_or(|first| due < first.0) {
+            return self.0.push_front((due, callback));
         }
+        self.0.insert(self.0.partition_point(|other| other.0 <= due), (due, callback));
     }
 
     pub fn pop_due(&mut self, now: Time) -> Option<Callback> {
