@@ -305,8 +305,8 @@ impl Txn {
     }
 
     /// For one with no steps, which is only to show that the cluster works.
-    pub fn probing(self) -> Txn {
-        Txn { reads: Reads::Probing, ..self }
+    pub fn for_proof(self) -> Txn {
+        Txn { reads: Reads::ForProof, ..self }
     }
 
     /// A slow turn is taken from it though it declares its objects, as from a Redis client's `WATCH`.

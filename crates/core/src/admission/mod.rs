@@ -41,4 +41,4 @@ pub(crate) use deadline_queue::TimeBounds;
 pub(crate) use kept::KeptValues;
 pub(crate) use places::{Place, Places};
 pub(crate) use queue::{AdmissionQueue, Waiting};
-pub(crate) use threads::{Shortage, Threads};
+pub(crate) use threads::{ThreadShortage, Threads};

@@ -48,7 +48,7 @@ enum PermitStage {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Shortage {
+pub(crate) enum ThreadShortage {
     OfPermits,
     OfShare,
 }
@@ -89,7 +89,7 @@ impl Threads {
     }
 
     /// Its body has paused for the objects that it has `found`. Returns why its run should give its thread up, if it should.
-    pub fn discover(&mut self, cx: &Context, id: TxnId, found: &[Want]) -> Option<Shortage> {
+    pub fn discover(&mut self, cx: &Context, id: TxnId, found: &[Want]) -> Option<ThreadShortage> {
         let had_permit = self.claims.contains_key(&id);
         let has_room = self.has_room(cx) && self.for_permit.is_empty();
         self.take(id);
@@ -99,9 +99,9 @@ impl Threads {
         self.shares.count(found, claim.pass);
         claim.wants.extend_from_slice(found);
         if meets_backlog && (self.shares.has_waiters() || self.is_slow(cx)) {
-            return Some(Shortage::OfShare);
+            return Some(ThreadShortage::OfShare);
         }
-        (!had_permit && !has_room).then_some(Shortage::OfPermits)
+        (!had_permit && !has_room).then_some(ThreadShortage::OfPermits)
     }
 
     /// The holders of permits that might be beyond an object's share, if the queue is slow. Youngest first.

@@ -7,7 +7,7 @@
 //! | [`snapshots`] | read-only transactions, which take no turn |
 //! | [`crowds`] | the objects at which several undeclared bodies have just begun |
 //! | [`waiters`] | requests that are kept until something that their body read is different |
-//! | [`probes`] | reads of nothing, which ask whether the cluster works |
+//! | [`proofs`] | reads of nothing, which ask whether the cluster works |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`guests`] | the seats that it has lent, and what their tenants may say, hold and add |
@@ -42,8 +42,8 @@ mod inspect;
 mod object_table;
 mod postponed;
 mod prefetch;
-mod probes;
 mod procedures;
+mod proofs;
 mod rebuilding;
 mod requests;
 mod roll_calls;
@@ -75,8 +75,8 @@ use flow_control::FlowControl;
 use guests::{Holds, Overdraft, Rations, Seats};
 use object_table::ObjectTable;
 use postponed::Postponed;
-use probes::Probes;
 use procedures::Procedures;
+use proofs::Proofs;
 use rebuilding::AwaitingRebuild;
 use roll_calls::{HeadCount, RollCalls};
 use sessions::SessionTable;
@@ -100,7 +100,7 @@ pub(crate) struct Hub {
     waiters: Waiters,
     roll_calls: RollCalls,
     head_count: HeadCount,
-    probes: Probes,
+    proofs: Proofs,
     sessions: SessionTable,
     seats: Seats,
     holds: Holds,
@@ -137,7 +137,7 @@ impl Hub {
             waiters: Waiters::new(view.hubs().filter(|&hub| hub != cx.me).collect()),
             roll_calls: RollCalls::new(view.clone()),
             head_count: HeadCount::new(view.clone(), cell),
-            probes: Probes::default(),
+            proofs: Proofs::default(),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             seats: Seats::new(cx, view, cell.into()),
             holds: Holds::default(),
@@ -229,9 +229,9 @@ impl Hub {
             }
             ToHub::Request(request)
                 if request.is_for_client() && self.turns_away(cx, member_index, &request) => {}
-            ToHub::Request(request) if self.is_probe(member_index, &request) => {
+            ToHub::Request(request) if self.wants_proof(member_index, &request) => {
                 let asker = (member_index, self.sessions.session(member_index));
-                self.probes.take(cx, asker, request.ask, &mut self.head_count, self.epochs.open())
+                self.proofs.take(cx, asker, request.ask, &mut self.head_count, self.epochs.open())
             }
             ToHub::Request(request) if request.source != ValueSource::Turn => {
                 self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
@@ -249,7 +249,7 @@ impl Hub {
             ToHub::Abandoned(txn) => self.abandoned.note(member_index, txn),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
-            ToHub::WantEpoch => self.probes.note_sync(self.epochs.want()),
+            ToHub::WantEpoch => self.proofs.note_sync(self.epochs.want()),
             ToHub::ReleaseToken(txn) => {
                 self.resting.release_token(member_index, txn);
                 if let Some(token_id) = self.sessions.release_token(member_index, txn) {
@@ -370,9 +370,9 @@ impl Hub {
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.turns, &self.sessions, self.parent);
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
-        let probes = self.probes.tick(cx, &self.head_count, &mut self.epochs, &self.sessions);
+        let proofs = self.proofs.tick(cx, &self.head_count, &mut self.epochs, &self.sessions);
         let feed = self.epochs.trim_feed(cx, log);
-        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count).min(probes).min(feed);
+        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count).min(proofs).min(feed);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check
             .min(self.tick.advance(cx, &self.sessions))

@@ -26,7 +26,7 @@ impl Hub {
     }
 
     /// Among several hubs a count would cost each as many packets as an epoch, so there it is a read like any other.
-    pub(super) fn is_probe(&self, member_index: MemberIndex, request: &TurnRequest) -> bool {
+    pub(super) fn wants_proof(&self, member_index: MemberIndex, request: &TurnRequest) -> bool {
         request.wants.is_empty()
             && request.source == ValueSource::Snapshot
             && self.view.cells.len() == 1

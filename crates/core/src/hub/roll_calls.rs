@@ -105,7 +105,7 @@ pub(super) struct HeadCount {
     number: u64,
     began: Time,
     missing: usize,
-    /// A [probe](super::probes) waits for the next.
+    /// A [proof](super::proofs) waits for the next.
     is_wanted: bool,
     members: Vec<Attendance>,
     /// Each hub's last call: those that the latest count is for, and those that came later.

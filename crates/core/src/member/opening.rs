@@ -31,8 +31,8 @@ impl LocalMember {
             return Err(Failure::DeadlineMissed);
         }
         // Among several hubs an empty record costs less than a snapshot.
-        let is_probe = declared.is_empty() && self.has_lone_hub;
-        let reads = if reads == Reads::Probing && !is_probe { Reads::Snapshot } else { reads };
+        let wants_proof = declared.is_empty() && self.has_lone_hub;
+        let reads = if reads == Reads::ForProof && !wants_proof { Reads::Snapshot } else { reads };
         self.last_txn += 1;
         let id = TxnId(self.last_txn);
         self.txns.prefetch(TxnId(id.0 + 1));

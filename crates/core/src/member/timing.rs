@@ -11,7 +11,7 @@ use super::hold::Hold;
 use super::run::{Run, RunState};
 use super::session::SessionStage;
 use super::txn::Txn;
-use crate::admission::Shortage;
+use crate::admission::ThreadShortage;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, MAX_BUSY_BODIES, MAX_RETRIES, RunId, TxnId};
@@ -139,23 +139,23 @@ impl LocalMember {
             let is_paused = txn.run.as_ref().is_some_and(|run| matches!(run.state, RunState::NeedsObjects));
             let waits = matches!(txn.hold(), Hold::Asked | Hold::Asleep) && !txn.takes_snapshot();
             if is_paused && waits && txn.may_give_up_thread() && self.threads.is_beyond_share(cx, id) {
-                self.give_up_thread(cx, id, Shortage::OfShare);
+                self.give_up_thread(cx, id, ThreadShortage::OfShare);
             }
         }
     }
 
     #[cold]
-    pub(super) fn give_up_thread(&mut self, cx: &mut Context, id: TxnId, shortage: Shortage) {
+    pub(super) fn give_up_thread(&mut self, cx: &mut Context, id: TxnId, shortage: ThreadShortage) {
         cx.reached(Rare::BodyGivesUpThread);
         self.threads.release(id);
         self.kept.release(id);
         let txn = &mut self.txns[id];
         txn.lose_run(cx);
-        if shortage == Shortage::OfShare {
+        if shortage == ThreadShortage::OfShare {
             txn.contention.count_conflict();
         }
         txn.rare.edit().awaits_permit =
-            shortage == Shortage::OfShare || txn.trace.retries >= MOST_RUNS_GIVEN_UP;
+            shortage == ThreadShortage::OfShare || txn.trace.retries >= MOST_RUNS_GIVEN_UP;
         self.proceed(cx, id);
     }
 

@@ -139,7 +139,7 @@ pub enum Reads {
     Sweeping,
     /// As for a snapshot. If it declares nothing, its answer shows only that the cluster works, and may come before that of
     /// an earlier write.
-    Probing,
+    ForProof,
 }
 
 /// What the driver knows of a body before it runs.

@@ -124,8 +124,8 @@ impl<'a> Transaction<'a> {
 
     /// For a read of no key, which is only to show that the cluster works.
     #[doc(hidden)]
-    pub fn probing(self) -> Self {
-        Transaction { reads: Reads::Probing, ..self }
+    pub fn for_proof(self) -> Self {
+        Transaction { reads: Reads::ForProof, ..self }
     }
 
     /// For a body that only deletes expired keys.

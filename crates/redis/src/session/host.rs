@@ -204,7 +204,7 @@ impl dyn Host {
 
     /// A read of no key, which only a node that is in touch with its cluster can answer.
     pub(super) async fn probe(&self, cancel: Option<Cancel>) -> harbor::Result<()> {
-        self.commit(&KeySet::default(), Reads::Probing, cancel, |_| Ok(())).await.0
+        self.commit(&KeySet::default(), Reads::ForProof, cancel, |_| Ok(())).await.0
     }
 
     /// Runs `walk`, which blocks, on a thread that serves no connection.
@@ -247,7 +247,7 @@ impl Host for Harbor {
             Reads::Snapshot => transaction.submit(body, done),
             Reads::Locked | Reads::Sweeping => transaction.lock_reads().submit(body, done),
             Reads::Revocable => transaction.revocable().submit(body, done),
-            Reads::Probing => transaction.probing().submit(body, done),
+            Reads::ForProof => transaction.for_proof().submit(body, done),
             Reads::Pinned => transaction.pinned().submit(body, done),
         }
     }

@@ -120,12 +120,12 @@ fn a_turn_that_was_confirmed_by_a_roll_call_has_a_deadline_again() {
     assert_eq!(story.reached(Rare::TurnRevoked), 1);
 }
 
-fn probe(story: &mut Story, node: NodeId) -> Ticket {
-    story.submit(node, txn().probing())
+fn proof(story: &mut Story, node: NodeId) -> Ticket {
+    story.submit(node, txn().for_proof())
 }
 
 #[test]
-fn a_probe_beside_writes_waits_only_for_older_epochs_and_for_a_sync_that_was_asked_for() {
+fn a_proof_beside_writes_waits_only_for_older_epochs_and_for_a_sync_that_was_asked_for() {
     for mut story in [Story::new(1), Story::new(3), Story::new(5)] {
         let node = *story.nodes().last().unwrap();
         story.commit(node, txn().set("berth", 1));
@@ -133,30 +133,30 @@ fn a_probe_beside_writes_waits_only_for_older_epochs_and_for_a_sync_that_was_ask
         let write = story.submit(node, txn().set("berth", 2));
         story.run_for(ms(5));
         for waits in [false, true] {
-            let probe = probe(&mut story, node);
+            let proof = proof(&mut story, node);
             story.run_for(ms(30));
-            assert_eq!((story.outcome(probe).is_none(), story.outcome(write)), (waits, None));
+            assert_eq!((story.outcome(proof).is_none(), story.outcome(write)), (waits, None));
         }
         story.expect_commit(write);
         story.run_for(ms(2000));
         story.want_sync(node);
-        let probe = probe(&mut story, node);
-        let ended = story.expect_commit(probe);
+        let proof = proof(&mut story, node);
+        let ended = story.expect_commit(proof);
         assert!(ended.ended_at - ended.submitted_at >= ms(300));
     }
 }
 
 #[test]
-fn no_probe_is_answered_where_the_majority_was_cut_off_before_it_came() {
+fn no_proof_is_answered_where_the_majority_was_cut_off_before_it_came() {
     for has_member in [false, true] {
         let mut story = Story::new(5);
         let (hub, member) = story.hub_and_member();
-        story.commit(member, txn().probing());
+        story.commit(member, txn().for_proof());
         let minority = &[hub, member][..1 + usize::from(has_member)];
         story.isolate(minority);
-        let probes = Vec::from_iter(minority.iter().map(|&node| probe(&mut story, node)));
-        for probe in probes {
-            assert_eq!(story.wait_for(probe).outcome, Outcome::Failed(Failure::Unavailable));
+        let proofs = Vec::from_iter(minority.iter().map(|&node| proof(&mut story, node)));
+        for proof in proofs {
+            assert_eq!(story.wait_for(proof).outcome, Outcome::Failed(Failure::Unavailable));
         }
     }
 }

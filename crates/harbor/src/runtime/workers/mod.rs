@@ -13,15 +13,15 @@
 //!   is a function which it has called, and so its scopes nest.
 
 mod assign;
-mod line;
 mod mailbox;
+mod start_queue;
 
 pub use assign::MAX_KEPT_THREADS;
 use harbor_core::Time;
 use harbor_core::client::{MAX_BUSY_BODIES, RunId, TxnId};
-use line::Line;
 pub(super) use mailbox::{Errand, Letter, Mailbox, Report, Task};
 use rustc_hash::FxHashMap;
+use start_queue::StartQueue;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,7 +61,7 @@ pub(super) struct Demand {
 #[derive(Default)]
 pub(crate) struct WorkerPool {
     /// Runs that the poller may start, oldest transaction first.
-    unstarted: Line,
+    unstarted: StartQueue,
     /// The same, for rationed ones.
     rationed: BTreeMap<RunId, Demand>,
     /// Runs that have the priority token.

@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, VecDeque};
 const MOST_IN_FRONT: usize = 32;
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct StartQueue {
     /// Sorted.
     front: VecDeque<(RunId, Demand)>,
     /// Those that came while the front was full.
     rest: BTreeMap<RunId, Demand>,
 }
 
-impl Line {
+impl StartQueue {
     pub fn insert(&mut self, run: RunId, demand: Demand) {
         if self.front.len() < MOST_IN_FRONT && self.front.back().is_none_or(|last| last.0 < run) {
             self.front.push_back((run, demand));

@@ -1,6 +1,6 @@
-//! Probes: reads of no object, which ask only whether the cluster works just now. A Redis write waits for one.
+//! Proofs: reads of no object, which ask only whether the cluster works just now. A Redis write waits for one.
 //!
-//! Beside writes, any other read waits for the open epoch, and so a write would wait for two. A probe has seen no value,
+//! Beside writes, any other read waits for the open epoch, and so a write would wait for two. A proof has seen no value,
 //! so a lone hub answers it as soon as a [head count](super::roll_calls) has ended that began after it came.
 //!
 //! Invariant: it also waits for every sync that a member has asked for, and for every epoch that closed a while ago.
@@ -15,20 +15,20 @@ use crate::types::{Epoch, MemberIndex, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A probe waits for the epochs that had closed between one and two of these before it came.
+/// A proof waits for the epochs that had closed between one and two of these before it came.
 const A_WHILE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(super) struct Probes {
+pub(super) struct Proofs {
     /// Oldest first.
-    waiting: VecDeque<Probe>,
+    waiting: VecDeque<Proof>,
     /// What the next must wait for.
     needs_durable: Epoch,
     /// When it last looked which epoch was the last closed.
     sample: (Time, Epoch),
 }
 
-struct Probe {
+struct Proof {
     member_index: MemberIndex,
     session: u32,
     ask: Ask,
@@ -39,7 +39,7 @@ struct Probe {
     epoch: Epoch,
 }
 
-impl Probes {
+impl Proofs {
     pub fn note_sync(&mut self, wanted: Epoch) {
         self.needs_durable = wanted;
     }
@@ -57,7 +57,7 @@ impl Probes {
             self.sample = (cx.now, Epoch(epoch.0.saturating_sub(1)));
         }
         let (count, needs_durable) = (head_count.want(), self.needs_durable);
-        self.waiting.push_back(Probe {
+        self.waiting.push_back(Proof {
             member_index,
             session,
             ask,
@@ -77,17 +77,17 @@ impl Probes {
         sessions: &SessionTable,
     ) -> Time {
         let (counted, durable) = (head_count.completed(), epochs.watermark());
-        let is_proved = |probe: &mut Probe| {
-            probe.count <= counted && probe.needs_durable <= durable || probe.epoch <= durable
+        let is_proved = |proof: &mut Proof| {
+            proof.count <= counted && proof.needs_durable <= durable || proof.epoch <= durable
         };
-        while let Some(Probe { member_index, session, ask, .. }) = self.waiting.pop_front_if(is_proved) {
+        while let Some(Proof { member_index, session, ask, .. }) = self.waiting.pop_front_if(is_proved) {
             if sessions.is_attached(member_index) && sessions.session(member_index) == session {
                 let answer =
                     ToMember::Snapshot { ask, values: [].into(), is_counted: false, kept_as_of: None };
                 cx.send_now(sessions.id(member_index), answer);
             }
         }
-        let Some(oldest) = self.waiting.front().filter(|probe| probe.epoch == epochs.open()) else {
+        let Some(oldest) = self.waiting.front().filter(|proof| proof.epoch == epochs.open()) else {
             return Time::NEVER;
         };
         let overdue = oldest.came + HeadCount::patience(cx);
