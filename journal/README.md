@@ -126,6 +126,8 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The hub's event loop](hub-loop.md), [pipes](pipes.md) | A thread for sending, prefetches in bursts, a guided build; and shared memory between neighbours |
 | [The member's path](member-path.md) | Slots, a shelf for finished runs, and polls that leave idle parts out |
 | [The short path](short-path.md) | Rare state behind one pointer, and busy code on few pages |
+| [One wake-up](one-wake-up.md) | A member's instructions and cache misses, counted by single steps |
+| [Backlogs](backlogs.md) | A backlog costs its member no walk and no thread |
 | [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
 | [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |
@@ -156,6 +158,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Stability](stability.md), [bundles](bundles.md) | Drawn workloads that must not collapse |
 | [Pacing](pacing.md), [processor time](processor-time.md) | Waking less, and batching more as a machine fills |
 | [The process profile](process-profile.md), [cache misses](cache-misses.md) | Allocators, priorities and tables |
+| [Proofs](proofs.md) | On a small cluster a Redis write waits for one epoch, and not for two |
 | [Running bodies](running-bodies.md) | Bodies run on the loop's thread, and a paused Rust body keeps one |
 
 | Measurements | |

@@ -62,7 +62,7 @@ A cut-off node [answered `PING`](bugs/572-cut-off-node-looks-sound.md), so no po
 | In the core, as each record leaves | It also covers a request that was queued when the fault began. But that is one of the outage's first moment too, and the core would need a new state for runs that wait without their turns. Not built |
 | **Before the batch is submitted** | Chosen. It holds nothing, and can always be withdrawn |
 
-A write that has waited for its keys [may ask again](bugs/1552-retried-redis-write-that-could-be-spared.md). A proof is dated by its answer, and not by its request. In a `WATCH` turn the proof is a confirmation of that turn, for another transaction could queue behind those who wait for it.
+Beside other writes, a lone hub [answers it by a head count](proofs.md). A write that has waited for its keys [may ask again](bugs/1552-retried-redis-write-that-could-be-spared.md). A proof is dated by its answer, and not by its request. In a `WATCH` turn the proof is a confirmation of that turn, for another transaction could queue behind those who wait for it.
 
 ## The end of a refused pipeline
 | Option | Verdict |

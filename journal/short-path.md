@@ -62,7 +62,7 @@ A later build, whose members write no log of their own. One took 89 µs, of whic
 | The second | 82.9 | 76.0 | 77.4 |
 | One with a backlog of seconds | 86.1 | 86.6 | 83.5 |
 
-So a list may be somewhat old. **A backlog has a cost of its own:** in a run that collapsed, the periodic check (`member/patience.rs`) and admission's counts were 7 to 8 µs of 50. The check walks all open transactions several times. We left that.
+So a list may be somewhat old. **A backlog has a cost of its own:** in a run that collapsed, the periodic check (`member/patience.rs`) and admission's counts were 7 to 8 µs of 50. The check walked all open transactions several times, [and no longer does](backlogs.md).
 
 ## The list of busy functions
 It names functions without their hashes, so it outlasts edits, and a name that is gone does no harm. Plain members' functions come first, and then role holders'. Those of the Redis protocol follow. We measured neither's gain.
