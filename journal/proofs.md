@@ -27,7 +27,7 @@ Each cell is **one short run** of each, b3ee2c13 first, and the disk's pace vari
 | 5 | 1.9; 1.4 | 1.1; 1.2 | 1.7; 1.3 | 16,000; **22,500** | 199,000; 264,000 | 21,900; 24,200 |
 | 9 | 2.1; 2.4 | 1.8; 2.8 | 2.1; 2.7 | 11,000; 8,800 | 141,000; 125,000 | 13,600; 10,000 |
 
-- **The gain** is the column of 50 clients, on up to five nodes. In six more pairs it was 1.1 to 1.6 times, and 3.3 in one where the disk had a slow spell. Just before the change those were 0.8 to 0.9 times b3ee2c13's.
+- **The gain** is the column of 50 clients, on up to five nodes. In five more pairs it was 1.1 to 1.6 times, and 3.3 in a sixth where the disk had a slow spell. Just before the change those were 0.8 to 0.9 times b3ee2c13's.
 - **A lone write** is as it was. b3ee2c13 already had both the mark and the proof, so there was no loss since then to win back.
 - **Nine nodes** have three hubs, and gain nothing. Their row is worse here. An earlier pair, before the change, and two later pairs on a loaded machine showed no steady difference. We take it for the disk, and have not shown that.
 

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
-import capstone  # type: ignore[import-not-found]
+import capstone
 
 REGISTERS = "r15 r14 r13 r12 rbp rbx r11 r10 r9 r8 rax rcx rdx rsi rdi orig rip cs flags rsp ss fs".split()
 RECORD = struct.Struct("27Q")
@@ -85,8 +85,8 @@ def table(program: str, traces: list[str]) -> None:
             kinds += ["locked"] * (operation.startswith("lock") or operation == "xchg" and bool(data))
             seen |= new
             was_call = operation == "call"
-            for row in (name, "all"):
-                counts[row].update(kinds)
+            for part in (name, "all"):
+                counts[part].update(kinds)
             if operation == "syscall":
                 counts[f"system call {CALLS.get(registers['rax'], registers['rax'])}"]["calls"] += 1
     columns = ["steps", "sites", "code", "code pages", "data", "pages", "locked", "calls"]
