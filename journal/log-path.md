@@ -77,7 +77,7 @@ A hub is on a core for two thirds of each tick, and sends only when it has done 
 | Reserve the blocks, and `fsync` and `fdatasync` each pack (`T_ZERO=2`) | It writes 325 to 375 MB/s from the start, for 0.8 ms more. But it trusts `fsync` with a file's blocks, which [the rule](durable-writes.md) does not. It is the only way to the limit on bytes that we know |
 | Reserve them, and sync each pack in full | A full sync took 4 to 15 ms under this load. Its one run was spoilt by the host, which stole 29% |
 | Pause 4 ms after each 128 KiB of zeros | The second long run. It does not help once the host throttles |
-| Take over an earlier tenure's dead files | Not built. So each change of view costs a log's length of zeros again |
+| Take over an earlier tenure's dead files | [Built later](stores.md#what-came-later). Until then each change of view cost a log's length of zeros again |
 
 ## The guard
 `crates/sim/tests/costs.rs` runs a quarter of the job's racks with its intervals, and fails if a commit takes more syncs, bytes, packets or wake-ups than a bound.

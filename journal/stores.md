@@ -18,7 +18,7 @@ But every promise speaks of a member's own directory. That may be emptied, damag
 | A pack is synced before its mark is written | A power cut looks like damage |
 | The keeper looks for a seal after the mark is synced. A member seals first, then reads | A frozen keeper has a write counted that no report shows |
 | A seal is a file in the store, and only rises | It would die with the member that made it. It need not be synced, since a power cut ends every keeper |
-| Each tenure has its own files | A frozen keeper's late write lands on its successor's |
+| Each tenure has its own files. It takes over another's only under an exclusive lock | A frozen keeper's late write lands on its successor's |
 | A new keeper is counted only once the old one's tenure has been dismissed | Two tenures of one view each lack what the other has |
 | A member is counted only from its bookmark on, once that is synced in its own `marks` | A directory without its store would pass for an older state |
 | A member lists nothing before its bookmark | An emptied directory would vouch for what the store still has |
@@ -64,6 +64,9 @@ The first fix goes by whether a member names a store, not by whether it has join
 | One store for a machine | It would skip the delay between racks and sites in a test on one machine |
 
 ## What came later
+- **A keeper adopts the segments of earlier tenures** as the log is trimmed past them, by renaming them. Before, it removed those and zeroed new ones, which doubled the disk's bytes for a log's length after each change of view.
+  The old keeper may be frozen with such a file open. So whoever may write a segment holds a shared `flock` on it, and has checked its name since. One that cannot be locked exclusively is removed, as before.
+  To work out from the files' ages which one a frozen keeper writes next would need no lock, but would tie safety to the order of a free list.
 - **The log was trimmed for the home whose cell stored it best.** An epoch takes a page in each store, and on each disk of a member that writes for itself. So one cell's log could be many times another's, and the log starts only where every home has come to. A hub whose cell's log was far too long then made epochs for ever, in vain.
   It now tells the others where it wants the start (`CellState::trims_to`). Two of 700 random runs showed it, once members no longer caught up by checkpoints.
 - A member that had a seat in a tenure and wrote for itself never counted as having heard of a trim, which also kept an idle cluster logging.

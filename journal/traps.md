@@ -69,6 +69,6 @@ Each of these broke a draft of the design. Each has tests named `trap_N_...`: ru
 | 63 | Waiters fill every place; or they wait for ever on a node that is cut off | They have no place. They run the lease down, but only while the leader or their hub is not heard |
 | 70 | A keeper fills a store after its members have left its view, or died | It looks for a seal after each mark, and a member seals before it reads. The seal is a file in the store |
 | 71 | A hub counts a write, and dies before it tells the member | The member reads the store's marks before it reports |
-| 74 | A frozen keeper's write lands much later | Each tenure has files of its own |
+| 74 | A frozen keeper's write lands much later | Each tenure has files of its own, and adopts another's only if no process has that open for writing |
 | 75 | A restarted member reads a mark that is only in the page cache | The pack was synced before the mark, and the member counts it only once its own bookmark has it |
 | 77 | All hubs are cut off, and go on writing for everybody | An epoch's quorum in stores has a majority that has been heard since |

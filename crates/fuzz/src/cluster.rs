@@ -170,7 +170,9 @@ fn operate(disk: &mut Disk, file: File, op: Op) -> Vec<u8> {
     };
     match op {
         Op::Allocate { len } => grown(len as usize),
-        Op::Keep { .. } | Op::Survey { .. } | Op::ReadStore { .. } => unreachable!("it has no store"),
+        Op::Keep { .. } | Op::Adopt(_) | Op::Survey { .. } | Op::ReadStore { .. } => {
+            unreachable!("it has no store")
+        }
         Op::Write { offset, data, .. } => {
             grown(offset as usize + data.len());
             disk.entry(file).or_default()[offset as usize..][..data.len()].copy_from_slice(&data);

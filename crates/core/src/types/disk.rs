@@ -26,8 +26,8 @@ pub enum File {
     /// The same marks, in a place that stays as it is when the other files are put back. Each write replaces them all.
     /// A driver that finds its disk replaced by a copy adds those of [`File::Marks`].
     OuterMarks,
-    /// In the node's store, and only for its keeper: [`Op::Allocate`], [`Op::Keep`] and [`Op::Remove`]. Another member's
-    /// process may remove it at any time, which is no error.
+    /// In the node's store, and only for its keeper: [`Op::Allocate`], [`Op::Adopt`], [`Op::Keep`] and [`Op::Remove`]. Another
+    /// member's process may remove it at any time, which is no error.
     Kept(StoreFile),
     /// No file, but the node's store, for [`Op::Survey`].
     Store,
@@ -82,6 +82,9 @@ pub enum Op {
         parts: Vec<SharedBytes>,
         mark: Vec<u8>,
     },
+    /// For a segment of the store that does not exist yet. That one durably becomes it, with its bytes, if no process can
+    /// still write to it. Then it returns the length, in eight bytes. Otherwise it removes that one, and returns nothing.
+    Adopt(StoreFile),
     /// First seals all views before that one, for as long as the machine has power. Then returns [`StoreContents`].
     Survey {
         seals_before: ViewId,
@@ -123,6 +126,7 @@ impl Op {
                 (2, (parts.iter().map(|part| part.len()).sum::<usize>() + mark.len()) as u64)
             }
             Op::Allocate { len } => (1, *len),
+            Op::Adopt(_) => (1, 0),
             Op::Read { .. } | Op::Remove | Op::Survey { .. } | Op::ReadStore { .. } => (0, 0),
         }
     }

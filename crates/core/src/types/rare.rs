@@ -90,6 +90,7 @@ rare_events! {
     PackKept: "log: a keeper writes for the members of its store",
     KeeperDismissed: "log: a store's keeper is dismissed",
     KeeperResigns: "log: a keeper meets a seal, or loses a file",
+    KeeperAdoptsSegment: "log: a keeper uses a segment of an earlier one again",
     KeeperRemovesOldFile: "log: a keeper removes a file of an earlier one",
     StoreIsNotAsBookmarked: "log: a store is lost or put back, or a member's directory is",
     StoreReadFindsDamage: "log: a member finds damage in its store",

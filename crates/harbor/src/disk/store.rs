@@ -8,6 +8,9 @@
 //! ```
 //!
 //! Every operation goes by the path, so a keeper counts only what the next start would find there.
+//!
+//! Invariant: whoever may write a segment holds a shared lock on it, and has seen it under its name since. A segment goes to
+//! another tenure only under the exclusive lock. So a frozen keeper's late write lands in no other keeper's file.
 
 use super::directory::{SyncedLayout, sync_parents};
 use super::file::{Aligned, Handle, open_direct, read_pages, with_descriptor};
@@ -22,7 +25,7 @@ use harbor_core::disk::{
     ALIGN, Op, SharedBytes, StoreContents, StoreFile, StoreId, StoreReaders, Tenure, YES,
 };
 use parking_lot::Mutex;
-use rustix::fs::{Advice, Mode, OFlags, fadvise};
+use rustix::fs::{Advice, FlockOperation, Mode, OFlags, fadvise, flock};
 use siphasher::sip::SipHasher13;
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
@@ -187,10 +190,10 @@ impl Store {
                 .keep(file, handle, offset, &parts, &mark)
                 .map(|counts| Vec::from_iter(counts.then_some(YES))),
             (Op::Allocate { len }, Some(file)) => self.allocate(file, handle, len).map(|()| Vec::new()),
+            (Op::Adopt(old), Some(file)) => self.adopt(old, file, handle),
             (Op::Remove, Some(file)) => {
                 *handle = None;
-                self.synced_layouts.lock().remove(&file);
-                fs::remove_file(self.path_of(file)).map(|()| Vec::new())
+                self.remove(file)
             }
             (op, _) => unreachable!("{op:?} is not for a store"),
         };
@@ -201,6 +204,32 @@ impl Store {
         let handle = handle.insert(self.create_file(file)?);
         handle.allocate(len)?;
         self.sync(file, handle)
+    }
+
+    fn remove(&self, file: StoreFile) -> io::Result<Vec<u8>> {
+        self.synced_layouts.lock().remove(&file);
+        fs::remove_file(self.path_of(file)).map(|()| Vec::new())
+    }
+
+    fn adopt(&self, old: StoreFile, file: StoreFile, handle: &mut Option<Handle>) -> io::Result<Vec<u8>> {
+        let opened = with_descriptor(|| self.open_with(old, OFlags::RDWR))?;
+        if !self.lock(old, &opened, FlockOperation::NonBlockingLockExclusive)? {
+            return self.remove(old);
+        }
+        fs::rename(self.path_of(old), self.path_of(file))?;
+        drop(opened);
+        self.sync_names_beside(file)?;
+        let handle = handle.insert(self.open_file(file, OFlags::empty())?);
+        self.sync(file, handle).map(|()| handle.len.to_le_bytes().into())
+    }
+
+    /// Returns whether it has the lock, and the file still has that name.
+    fn lock(&self, file: StoreFile, opened: &fs::File, how: FlockOperation) -> io::Result<bool> {
+        match flock(opened, how) {
+            Err(rustix::io::Errno::WOULDBLOCK) => Ok(false),
+            Err(error) => Err(error.into()),
+            Ok(()) => Ok(fs::metadata(self.path_of(file))?.ino() == opened.metadata()?.ino()),
+        }
     }
 
     /// Returns whether the write counts.
@@ -249,7 +278,9 @@ impl Store {
     fn open_file(&self, file: StoreFile, flags: OFlags) -> io::Result<Handle> {
         let open = |direct| self.open_with(file, flags | OFlags::RDWR | direct);
         let layout = self.synced_layouts.lock().entry(file).or_default().clone();
-        Handle::new(open_direct(true, open)?, layout, self.syncs)
+        let handle = Handle::new(open_direct(true, open)?, layout, self.syncs)?;
+        let is_ours = self.lock(file, &handle.file, FlockOperation::NonBlockingLockShared)?;
+        is_ours.then_some(handle).ok_or(ErrorKind::NotFound.into())
     }
 
     fn open_with(&self, file: StoreFile, flags: OFlags) -> io::Result<fs::File> {

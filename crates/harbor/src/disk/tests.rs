@@ -153,6 +153,25 @@ fn a_keepers_write_counts_until_a_member_seals_its_view_and_that_member_finds_th
 }
 
 #[test]
+fn a_segment_is_adopted_only_once_its_old_keeper_can_no_longer_write_it() {
+    let new = StoreFile::Segment(Tenure { view: ViewId(6), id: 1 }, 7);
+    for has_let_go in [false, true] {
+        let (_dir, mut member, mut keeper) = neighbours();
+        assert!(keeper.keep(1));
+        if has_let_go {
+            keeper.survey(6);
+        }
+        let len = member.perform(File::Kept(new), Op::Adopt(SEGMENT)).unwrap();
+        assert!(!keeper.keep(2));
+        let ranges = vec![(ALIGN as u64, 1), (2 * ALIGN as u64, 1)];
+        let read = Op::ReadStore { file: new, ranges, readers: StoreReaders::One };
+        assert_eq!(member.perform(File::StoreReads, read).unwrap(), [u8::from(has_let_go), 0]);
+        assert_eq!(len, if has_let_go { (4 * ALIGN as u64).to_le_bytes().into() } else { Vec::new() });
+        assert_eq!(member.survey(6).segments.len(), usize::from(has_let_go));
+    }
+}
+
+#[test]
 fn what_a_store_lacks_reads_as_zeros() {
     let (dir, mut member, mut keeper) = neighbours();
     assert!(keeper.keep(3));

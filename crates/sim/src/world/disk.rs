@@ -92,7 +92,7 @@ impl DiskModel {
         rng: &mut Rng,
     ) -> Duration {
         let usual = match op {
-            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Remove => self.sync,
+            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Adopt(_) | Op::Remove => self.sync,
             Op::Keep { .. } => self.sync * 2,
             Op::Write { .. } | Op::Survey { .. } => self.access,
             Op::ReadStore { ranges, .. } => {
@@ -131,7 +131,7 @@ impl Disk {
             Op::Keep { offset, parts, mark } => {
                 (*offset, parts.iter().map(|part| part.len() as u64).sum::<u64>() | mark.len() as u64)
             }
-            Op::Remove | Op::Survey { .. } | Op::ReadStore { .. } => (0, 0),
+            Op::Remove | Op::Adopt(_) | Op::Survey { .. } | Op::ReadStore { .. } => (0, 0),
         };
         let aligned = (offset | len).is_multiple_of(ALIGN as u64);
         assert!(
@@ -215,6 +215,18 @@ impl Disk {
                 self.files.0.remove(&file);
                 self.move_gauge();
                 return Ok(Vec::new());
+            }
+            // Now and then the old keeper still has it open.
+            Op::Adopt(old) => {
+                let Some(mut contents) = self.files.0.remove(&File::Kept(old)).filter(|_| rng.u8(..8) > 0)
+                else {
+                    self.move_gauge();
+                    return Ok(Vec::new());
+                };
+                contents.sync();
+                let len = contents.len();
+                self.files.0.insert(file, contents);
+                return Ok(len.to_le_bytes().into());
             }
             Op::Write { offset, ref data, sync } => (offset + data.len() as u64, sync),
             Op::Keep { .. } | Op::Survey { .. } | Op::ReadStore { .. } => {

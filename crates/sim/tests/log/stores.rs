@@ -481,6 +481,20 @@ fn a_running_cluster_moves_out_of_its_store_and_back_node_by_node() {
     story.expect("berth", 11);
 }
 
+#[test]
+fn a_new_keeper_writes_in_the_segments_of_the_last_and_zeroes_few_of_its_own() {
+    let mut story = one_store(5, 0, None);
+    let (hub, others) = hub_and_others(&story);
+    (0..4).for_each(|_| fill(&mut story, hub, 4000));
+    let segments = story.save_store(hub).list().len() as u64;
+    story.kill(hub);
+    (0..4).for_each(|_| fill(&mut story, others[0], 4000));
+    assert_eq!(tenures_in_store(&story, hub), 1);
+    assert!(segments > 20 && story.reached(Rare::KeeperAdoptsSegment) > segments * 2 / 3, "of {segments}");
+    power_cycle(&mut story);
+    expect_filled(&mut story, 4000);
+}
+
 /// An epoch takes a page in each store. So one hub's members have a log many times as long as the others'.
 #[test]
 fn the_log_is_trimmed_for_the_store_that_has_the_fewest_members() {

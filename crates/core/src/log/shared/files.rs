@@ -1,6 +1,6 @@
 //! A keeper's files: which segment to write next, and which files to use again or remove.
 //!
-//! Invariant: it writes only to files of its own tenure. It removes another's only if that keeper counts no more, and the
+//! Invariant: it writes only to files of its own tenure. It removes or adopts another's only if that keeper counts no more, and the
 //! log needs nothing in it.
 
 use super::layout::{HEAD_BYTES, PackHead};
@@ -22,6 +22,9 @@ pub(super) struct OwnSegments {
     full: VecDeque<(KeptSegment, Epoch)>,
     free: VecDeque<KeptSegment>,
     count: u32,
+    /// Removing a file can hold up the whole disk while its blocks are discarded, so they go one at a time. With the
+    /// segment that it is to become, if it is adopted.
+    tidying: Option<(OpId, Option<u32>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,8 +55,15 @@ impl OwnSegments {
     /// The first is short, so that it is soon ready.
     pub fn new(cx: &mut Context, tenure: Tenure) -> OwnSegments {
         let open = KeptSegment { segment: 0, len: cx.settings.limits.segment_bytes };
-        let segments =
-            OwnSegments { tenure, open, offset: 0, full: VecDeque::new(), free: VecDeque::new(), count: 1 };
+        let segments = OwnSegments {
+            tenure,
+            open,
+            offset: 0,
+            full: VecDeque::new(),
+            free: VecDeque::new(),
+            count: 1,
+            tidying: None,
+        };
         cx.disk(segments.file(), Op::Allocate { len: open.len });
         segments
     }
@@ -101,9 +111,50 @@ impl OwnSegments {
         }
     }
 
+    /// Deals with one file that the log does not need. An earlier keeper's is used again, since a new one must be zeroed first.
+    pub fn tidy(
+        &mut self,
+        cx: &mut Context,
+        leftovers: &mut Leftovers,
+        history: &History,
+        log_start: Epoch,
+        is_short_of_room: bool,
+    ) {
+        if self.tidying.is_some() {
+            return;
+        }
+        let spare =
+            if is_short_of_room { 1 } else { ((self.full.len() + leftovers.in_use(log_start)) / 2).max(2) };
+        self.tidying = match leftovers.take_dead(cx, history, log_start) {
+            Some(dead @ StoreFile::Segment(..)) if self.free.len() < spare => {
+                let segment = self.next_number();
+                Some((
+                    cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Adopt(dead)),
+                    Some(segment),
+                ))
+            }
+            dead => dead
+                .or_else(|| self.take_surplus(cx, spare))
+                .map(|file| (cx.disk(File::Kept(file), Op::Remove), None)),
+        };
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
+        if let Some((_, Some(segment))) = self.tidying.take_if(|(tidying, _)| *tidying == op)
+            && let Ok(len) = data.try_into().map(u64::from_le_bytes)
+        {
+            cx.reached(Rare::KeeperAdoptsSegment);
+            self.free.push_back(KeptSegment { segment, len: len - len % ALIGN as u64 });
+        }
+    }
+
+    fn next_number(&mut self) -> u32 {
+        self.count += 1;
+        self.count - 1
+    }
+
     /// A free one that has grown, or that the log is unlikely to fill again soon.
-    pub fn take_surplus(&mut self, cx: &Context, is_short_of_room: bool) -> Option<StoreFile> {
-        let spare = if is_short_of_room { 1 } else { (self.full.len() / 2).max(2) };
+    fn take_surplus(&mut self, cx: &Context, spare: usize) -> Option<StoreFile> {
         let longest = 2 * LONGEST_IN_MEMBERS * cx.settings.limits.segment_bytes;
         let oversized = self.free.iter().position(|file| file.len > longest);
         let file = self.free.remove(oversized.or((self.free.len() > spare).then_some(0))?)?;
@@ -115,8 +166,7 @@ impl OwnSegments {
         let most = least * (members as u64 / 4).clamp(1, LONGEST_IN_MEMBERS);
         // All stores fill at one rate. With segments of one length, those of one disk would all write their zeros at once.
         let len = most - cx.rng.u64(..=(most - least) / 2 / ALIGN as u64) * ALIGN as u64;
-        let segment = self.count;
-        self.count += 1;
+        let segment = self.next_number();
         cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Allocate { len });
         KeptSegment { segment, len }
     }
@@ -166,8 +216,13 @@ impl Leftovers {
         });
     }
 
+    /// About how many of their segments the log needs.
+    fn in_use(&self, log_start: Epoch) -> usize {
+        self.tenures.values().map(|leftover| leftover.segments.range(log_start..).count()).sum()
+    }
+
     /// A file of which a log with this history and start needs nothing.
-    pub fn take_dead(&mut self, cx: &mut Context, history: &History, log_start: Epoch) -> Option<StoreFile> {
+    fn take_dead(&mut self, cx: &mut Context, history: &History, log_start: Epoch) -> Option<StoreFile> {
         if self.reading.is_some() {
             return None;
         }

@@ -30,8 +30,6 @@ pub(in crate::log) struct Keeper {
     writing: Option<(OpId, Time)>,
     /// As of the last mark that met no seal.
     log_start: Option<Epoch>,
-    /// Removing a file can hold up the whole disk while its blocks are discarded, so they go one at a time.
-    removing: Option<OpId>,
 }
 
 enum KeeperStage {
@@ -61,7 +59,6 @@ impl Keeper {
             is_short_of_room: false,
             writing: None,
             log_start: None,
-            removing: None,
         }
     }
 
@@ -110,9 +107,9 @@ impl Keeper {
                     ToFanout::Kept(self.tenure, self.recent.back().map(|it| it.place.epoch)),
                 );
             }
-            KeeperStage::Writing(_, leftovers) => {
+            KeeperStage::Writing(segments, leftovers) => {
                 leftovers.disk_done(cx, op, data);
-                self.removing.take_if(|removing| *removing == op);
+                segments.disk_done(cx, op, data);
             }
             KeeperStage::Surveying(..) | KeeperStage::Resigned => {}
         }
@@ -122,12 +119,10 @@ impl Keeper {
         if self.writing.is_none() && !self.queue.is_empty() {
             self.write(cx);
         }
-        if let (KeeperStage::Writing(segments, leftovers), Some(log_start), None) =
-            (&mut self.stage, self.log_start, self.removing)
+        if let (KeeperStage::Writing(segments, leftovers), Some(log_start)) =
+            (&mut self.stage, self.log_start)
         {
-            let dead = leftovers.take_dead(cx, &self.history, log_start);
-            let dead = dead.or_else(|| segments.take_surplus(cx, self.is_short_of_room));
-            self.removing = dead.map(|file| cx.disk(File::Kept(file), Op::Remove));
+            segments.tidy(cx, leftovers, &self.history, log_start, self.is_short_of_room);
         }
     }
 
