@@ -55,6 +55,7 @@ Each answer to a heartbeat now says in which view the node has all its standby's
 | No node is ready while any standby copies | Load balancers route by it, so each failover would take out all nodes |
 | **A process is ready once all standbys have been warm, at any time since its start** | Not after a cold start, when no other node could take the clients. A standby that is down is not waited for |
 
+With 400 MB in small values on three nodes, a rolling restart by the runbook then held no write for more than 0.05 s. Each home's step took 7 to 8 s. That is one run, on a busy machine.
 `harbor status` says "degraded" for as long as any standby copies. A change of view between the signal and the next stop can still make a cold standby.
 
 ## How we know

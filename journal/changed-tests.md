@@ -718,4 +718,6 @@ The new test of full disks with stores was changed before it landed. It has 9 no
 | `a_member_that_is_emptied_or_put_back_lists_nothing_that_its_directory_did_not_know_of` | It demanded that the member never holds the epoch, and that a checkpoint ends. Now it may hold it only once its own directory has the bytes, and must in the end. Three donors are held, so that the bookmark comes first | The same: both planted bugs still fail it |
 | `the_scrub_finds_a_damaged_slice_and_its_member_catches_up` | It demanded that the log is trimmed past the damage. Now every member of the store must have the value in its own files | The same |
 | `a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs` | The cut came 50 ms after three disks were emptied, and those have now caught up by then. It comes when all three are admitted | The same demands. It still must reach the wait for absentees |
+| `damage_to_a_repaired_end_of_the_log_does_not_pass_for_a_torn_write`, which was new | Dropped, since it passed without its rule. The model has that | |
+| `a_member_whose_store_is_emptied_under_it_counts_that_as_damage`, which was new | It ran seed 2943, which no longer gets there. It is now a story | Stricter: it fails without the fix |
 | Two rigs in `disk/tests.rs` | Their store lay inside the data directory, which opening one now refuses | The same |

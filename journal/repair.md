@@ -63,6 +63,7 @@ A restart is now as long as reading its own disk, which goes one read at a time,
 ## How we know
 `crates/core/tests/model/repair.rs` has every state of two epochs on three to five members, with k from 1 to 3, while minorities are emptied or put back. Each of the first four rules, when weakened, breaks a property.
 The design had said that a repair raises no mark. The model's third property is why it must.
+Only the model shows that. A story for it passed without the rule too, and was dropped. We suppose that the epoch which a returning member causes shows the last to be durable.
 
 `crates/sim/tests/log/repair.rs` has the stories. Over half of the ordinary random runs repair something, and a ninth hurry a checkpoint for a member. They catch both planted bugs, a donor's index and catching up before the sync, within about a hundred seeds.
 The checkpoints that they lost had hidden [two faults of stores](stores.md#what-came-later).

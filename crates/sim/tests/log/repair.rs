@@ -2,8 +2,7 @@
 
 use super::*;
 use harbor_core::planted::Bug;
-use harbor_core::trouble::Trouble;
-use harbor_core::{Epoch, MessageKind, Rare};
+use harbor_core::{MessageKind, Rare};
 use harbor_sim::{DiskTrouble, ms};
 use std::panic::catch_unwind;
 use std::time::Duration;
@@ -242,29 +241,6 @@ fn epochs_from_before_a_change_of_members_are_repaired_in_their_own_code() {
     assert_eq!(story.reached(Rare::FragmentRefuted), 0);
 }
 
-/// Two of three had it. One has had it repaired since, so only its new mark can tell that it is gone from both.
-#[test]
-fn damage_to_a_repaired_end_of_the_log_does_not_pass_for_a_torn_write() {
-    let mut story = filled(3, |_| {});
-    let (hub, others) = hub_and_others(&story);
-    let (old, ship) = (story.save_disk(others[0]), 0x1234_5678_9abc_i64);
-    story.kill(others[1]);
-    story.commit(hub, txn().set("ship", ship));
-    let last = status(&story, hub).watermark;
-    story.rewind(others[0], old);
-    story.start(others[0]);
-    story.start(others[1]);
-    story.run_until("it has caught up", |story| story.is_caught_up(others[0]));
-    assert!(story.holdings(others[0]).unwrap().epochs.keys().all(|&epoch: &Epoch| epoch <= last));
-    cut_all_power(&mut story);
-    for node in story.nodes() {
-        if story.save_disk(node).contains(&ship.to_le_bytes()) {
-            story.rot_copies_of(node, &ship.to_le_bytes());
-        }
-    }
-    stores::expect_refusal(&mut story, |trouble| matches!(trouble, Trouble::Gap { .. }));
-}
-
 /// New epochs come all the while. If they shared segments with the old ones, none would be free until all were trimmed.
 #[test]
 fn a_repaired_log_takes_little_more_of_the_disk_than_any_other_as_it_is_trimmed() {
@@ -285,4 +261,25 @@ fn a_repaired_log_takes_little_more_of_the_disk_than_any_other_as_it_is_trimmed(
     }
     assert_eq!(story.reached(Rare::CheckpointHurriedForMember), 0);
     assert!(peaks[0] < peaks[1] * 5 / 4, "{peaks:?}");
+}
+
+/// The log is not trimmed meanwhile, so all of it is from before the disks were emptied.
+#[test]
+fn damage_to_a_repaired_disk_does_not_count_as_its_loss() {
+    let mut story = filled(3, |setup| setup.settings.scrub_every = ms(2000));
+    let (hub, others) = hub_and_others(&story);
+    let ships = [0x1234_5678_9abc_i64, 0x2345_6789_abcd];
+    for ship in ships {
+        story.commit(hub, txn().set(&format!("ship{ship}"), ship));
+        (0..20).for_each(|_| _ = story.commit(hub, txn().add("berth", 1).padded_to(1000)));
+    }
+    others.iter().for_each(|&node| wipe_and_repair(&mut story, node));
+    for (&node, ship) in others.iter().zip(ships) {
+        story.hold_from(hub, node, MessageKind::Store);
+        story.rot_copies_of(node, &ship.to_le_bytes());
+    }
+    story.run_until("both find it", |story| others.iter().all(|&node| status(story, node).is_damaged));
+    story.restart(hub);
+    story.heal();
+    story.expect("berth", 40);
 }

@@ -515,9 +515,15 @@ fn the_log_is_trimmed_for_the_store_that_has_the_fewest_members() {
 /// A frozen process outlives the one that was started in its place, and so the store that was emptied with that.
 #[test]
 fn a_member_whose_store_is_emptied_under_it_counts_that_as_damage() {
-    let failure =
-        harbor_sim::random::run(2943, harbor_sim::random::Skew::None, |setup| setup.stores = true).err();
-    assert_eq!(failure.map(|failed| failed.to_string()), None);
+    let mut story = racks(3, 0, None);
+    let node = plain_keeper(&mut story);
+    story.start_stand_in(node, Default::default());
+    story.wipe_store(node);
+    story.fall_back_on_twin(node);
+    story.follow_stores();
+    story.run_until("it notices", |story| !story.is_caught_up(node));
+    assert!(status(&story, node).damaged_batches > 0);
+    story.run_until("it has caught up", |story| story.is_caught_up(node));
 }
 
 #[test]
