@@ -7,7 +7,16 @@ It loads values of 1,000 bytes. Each step then kills one node for five seconds, 
 `member` has no role that commits need, `home` is a home, and `wipe` is a member that comes back empty.
 At the end all nodes are killed, every disk is emptied that a step has left alone (a minority at most), and all is read back.
 """
-import json, os, shutil, signal, socket, subprocess, sys, tempfile, threading, time
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
 from typing import Any, Callable
 
 HARBOR, MB, NODES, STEPS, FLAGS = sys.argv[1], int(sys.argv[2]), int(sys.argv[3]), sys.argv[4].split(","), sys.argv[5:]
@@ -19,7 +28,7 @@ def harbor(*words: str) -> str:
 
 
 def nodes() -> list[dict[str, Any]]:
-    return json.loads(harbor("status", "--json"))["nodes"]
+    return list(json.loads(harbor("status", "--json"))["nodes"])
 
 
 def array(*words: bytes) -> bytes:
@@ -50,6 +59,14 @@ def until(holds: Callable[[], bool]) -> None:
         time.sleep(0.02)
 
 
+def side_by_side(work: Callable[[int], object], count: int) -> None:
+    threads = [threading.Thread(target=work, args=(index,)) for index in range(count)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
 def io(pid: int, kind: str) -> int:
     return int(dict(line.split(": ") for line in open(f"/proc/{pid}/io"))[kind + "_bytes"])
 
@@ -65,8 +82,8 @@ def is_settled() -> bool:
 
 def step(name: str) -> int:
     all_nodes, done, waits = nodes(), threading.Event(), [0.0]
-    rank = lambda node: ("home" in node["roles"]) * 100 + len(node["roles"])
-    victim = (max if name == "home" else min)(all_nodes, key=rank)
+    ranked = sorted(all_nodes, key=lambda node: ("home" in node["roles"], len(node["roles"])))
+    victim = ranked[-1 if name == "home" else 0]
     others = [node for node in all_nodes if node is not victim]
 
     def write() -> None:
@@ -85,14 +102,18 @@ def step(name: str) -> int:
     before, began, waits[:] = [io(node["pid"], "write") for node in others], now(), [0.0]
     threading.Thread(target=harbor, args=("cluster", "start", "--node", str(victim["id"]))).start()
     until(lambda: nodes()[victim["id"]]["pid"] is not None)
-    pid, reads = nodes()[victim["id"]]["pid"], []
+    pid = nodes()[victim["id"]]["pid"]
+    reads: list[tuple[float, int]] = []
     first_write = threading.Thread(target=until, args=(lambda: serves(victim),))
     first_write.start()
-    until(lambda: reads.append((now() - began, io(pid, "read"))) or not first_write.is_alive())
+    while first_write.is_alive() or not reads:
+        first_write.join(0.02)
+        reads.append((now() - began, io(pid, "read")))
     served, has_read = now() - began, next(at for at, read in reads if read >= 0.99 * reads[-1][1])
     until(lambda: all(node["state"] == "up" for node in nodes()))
     time.sleep(1)
-    done.set(), writer.join()
+    done.set()
+    writer.join()
     written = max(io(node["pid"], "write") - old for node, old in zip(others, before))
     print(f"{name}: serves after {served:.2f} s, having read {io(pid, 'read') / 1e6:.0f} MB by {has_read:.2f} s, and written {io(pid, 'write') / 1e6:.0f}."
           f" Another node wrote {written / 1e6:.1f} MB at most, and a write there took {max(waits):.2f} s at most.", flush=True)
@@ -105,14 +126,17 @@ values = [(key + os.urandom(500).hex().encode())[:1000] for key in keys]
 mset, mget, found = array(b"MSET", *(word for pair in zip(keys, values) for word in pair)), array(b"MGET", *keys), array(*values)
 
 
+def fill(text: bytes, batch: int) -> bytes:
+    return text.replace(b"########", b"%08d" % batch)
+
+
 def in_batches(request: bytes, reply: bytes) -> bool:
     right, targets = [], nodes()[:3]
 
     def work(first: int) -> None:
-        call, fill = gives(targets[first]), lambda text, batch: text.replace(b"########", b"%08d" % batch)
+        call = gives(targets[first])
         right.append(all(call(fill(request, batch), fill(reply, batch)) for batch in range(first, 2 * MB, 3)))
-    threads = [threading.Thread(target=work, args=(first,)) for first in range(3)]
-    [thread.start() for thread in threads], [thread.join() for thread in threads]
+    side_by_side(work, 3)
     return right == [True] * 3
 
 
@@ -125,8 +149,7 @@ try:
         kill(node)
     for untouched in sorted(set(range(NODES)) - struck)[:(NODES - 1) // 2]:
         shutil.rmtree(f"{folder}/node-{untouched}")
-    starts = [threading.Thread(target=harbor, args=("cluster", "start", "--node", str(i))) for i in range(NODES)]
-    [thread.start() for thread in starts], [thread.join() for thread in starts]
+    side_by_side(lambda node: harbor("cluster", "start", "--node", str(node)), NODES)
     until(is_settled)
     assert in_batches(mget, found)
     print("All values are right.")
