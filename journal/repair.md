@@ -56,6 +56,7 @@ Each row is one run, on a shared disk. All values were read back afterwards, wit
 | ... the home | 1,000 | 4.38 | 4.34 | 7.5 |
 | ... with an emptied disk | 1,000 | 10.2 | | 11.0 |
 | Repair, those three on a busy machine | 1,000 | 5.5; 8.0; 32 | | 6.0; 5.2; 29 |
+| The same on twelve nodes in three stores, where blocks are coded | 300 | 0.68; 0.76; 5.7 | 0.66; 0.74 | 3.2; 3.3; 5.6 |
 
 What the others wrote is those small writes, for as long as each step was watched. In the old build's run the killed home happened to lack nothing, and needed no checkpoint.
 A restart is now as long as reading its own disk, which goes one read at a time, at 310 MB/s. An emptied disk writes twice its log, since each new segment is zeroed first.
