@@ -53,6 +53,8 @@ Later promises added these checks.
 | `COPY`, `RENAME` and `DEL` work on large ones | A collection is often replaced by its own copy, under its writers. Another copy is renamed, and read later |
 | Their parts are hidden | `KEYS` and `SCAN` list every collection and nothing else. In the end both agree with `DBSIZE` |
 | The feed has every commit once, in a serial order | `--mirrors`. A reader must get each list's appends in their order, a whole transaction at a time, and each transaction must have read just what came before it |
+| A message is sent if and only if its transaction commits | `--mirrors` too. Blocks and scripts publish their ids. What one connection hears must be a stretch of each list, with no hole, from its subscription on |
+| An archive has states that the cluster has had | The same. A backup follows, and is killed after each episode. Two of its moments are restored, and count as reads of every list |
 | While a node restarts, no other refuses anything | `rolling` |
 | Every promise holds while a busy cell ticks | `--tick-ms`, since a small cluster has no tick by default. The run fails if the hubs' counters show none |
 | And while hubs write for their members, or there are several cells | `--lend`, which fails in the same way, and `--cell-size`. Each run prints the counts of ticks, rounds, the ring's batches and handoffs |

@@ -33,30 +33,47 @@ In a trial of the design the order was serial in 700 seeds, and with departures 
 A note has a subject, which is a name, everything or unknown; or [a channel](messages.md), or [the patches](restoring-to-a-moment.md) for a backup.
 
 ## What it costs
-While nothing is watched, a record costs one test of an empty list. Stamps travel in a field that objects had already.
+While nothing is watched, a record costs one test of an empty list, and one for a message. Stamps travel in a field that objects had already.
 In a trial of the design with every `SET` watched, the log took twice the bytes, and the nodes 9 to 29% more processor time.
 
-These are of e2ea87f2, a release build, under `nice` on 32 cores that others kept at a load of 80 to 107. So they bound the costs, and no more.
-Five nodes ran `crates/harbor/examples/feed_times.rs` in turn, for 5 s each. It fails unless every reader gets each commit once, in one order. A delay runs from the writer's acknowledgement to the reader, and its median was under 1 ms in every run.
+The builds below are release builds without link-time optimization, on 32 cores where other builds were paused, unless the text says otherwise.
 
-| Writers | Readers | Commits a second, in three runs | p99 delay, ms |
-|--:|--:|---|---|
-| 256 | Nothing is watched | 22,692 / 21,436 / 20,280 | |
-| 256 | 1 | 21,654 / 20,629 / 22,627 | 8.4 / 17 / 22 |
-| 8 | 1 | 1,663 / 1,499 / 1,339 | 13 / 5.4 / 9.6 |
-| 1 | 1,000 | 150 / 146 / 152 | 17 / 17 / 18 |
+### Five nodes
+`crates/harbor/examples/feed_times.rs` ran for 2 s at a time, with the feed of d4e025d9. It fails unless every reader gets each commit once, in one order. A delay runs from the writer's acknowledgement to the reader.
 
-The aim was a p99 of 10 ms. **It was missed in six runs of nine,** and has not been tried on a quiet machine. `harbor changes` caught up on 215,500 of those commits in 3.5 s.
+| Writers | Readers | Commits a second, in three runs | p99 delay, ms | The same with e2ea87f2, at a load of 80 to 107 |
+|--:|--:|---|---|---|
+| 256 | 1 | 26,478 / 55,199 / 57,341 | 5.5 / 2.4 / 2.1 | 8.4 / 17 / 22 |
+| 8 | 1 | 1,570 / 3,390 / 3,056 | 1.1 / 0.5 / 0.7 | 13 / 5.4 / 9.6 |
+| 1 | 1,000 | 195 / 256 / 237 | 2.3 / 2.1 / 1.9 | 17 / 17 / 18 |
+| 8 | 1,000 | 1,020 | **10.7** | |
 
-The main job was run at a tenth of its rate, with `--nodes 48 --objects 500000 --rate-scale 0.1 --warmup 8 --duration 10`. All four runs verified, and committed all that was offered.
+The aim of 10 ms holds in nine runs of nine. A tenth, with a million deliveries a second, just missed it. The last column was not taken in turn with these, so **we cannot say how much is the code and how much the quieter machine.**
 
-| | p99, ms | Processor time for a commit, µs |
-|---|---|---|
-| Nothing is watched | 392 / 259 | 232 / 269 |
-| Every key is, with one `harbor changes` | 3,020 / 345 | 195 / 316 |
+### The main job, with every key watched
+`scripts/bench-feed.py` watches all keys before they are loaded, and runs one `harbor changes`. Each row is one short run, which verified. On 600 nodes it had `--objects 2000000 --warmup 4 --duration 10`.
 
-That reader began with the loading of the objects, and had not caught up when the runs ended. We do not know whether the 3 s came from the feed or from the machine.
-The aim of three quarters of the rate with every key watched **has not been measured on 600 nodes.** The disk is near its limit there already, so twice the bytes may well miss it.
+| Nodes | Offered a second | p50; p99, ms | Age of the reader's lines: median; p99, ms | |
+|--:|--:|---|---|---|
+| 48 | 15,000 | 20; 39 | 47; 73 | The tests' build. With e2ea87f2 on a busy machine, p99 was 345 and 3,020 ms, and the reader never caught up |
+| 600 | 75,000 | 51; 100 | 88; 369 | d4e025d9. No backlog. The reader printed 97 MB a second |
+| 600 | 112,500 | 5,017; 7,113 | 7,528; 9,611 | The same feed, before hubs served a share of their cell at each look. **It committed about 77,000 a second** |
+
+**The aim of three quarters of the rate is missed. Half holds.** Nothing between was measured.
+
+The cores were not the limit: 23% were idle, and describing took 0.4% of the samples. An epoch took 200 ms to be durable. A whole run cannot hold three quarters on this disk in any case.
+The job writes [370 MB a second](where-the-time-goes.md), and notes are a little larger than their writes. So three quarters need about 590, of a disk that gives 520. That allows two thirds.
+The cure would be to log a value once: a piece could refer to the writes in its own block, and be made whole when that is decoded. It was not built.
+
+### What made readers faster
+These came together, and were not timed apart.
+
+- A reader asked for a page, its hub then asked the homes, and only the answer made the reader ask again. So it got a megabyte in two round trips, which take ticks. Now each asks ahead by one.
+- A page and a fetch may have half a link's window, 8 MiB, and not 1. The readers of one process share that, down to a megabyte each.
+- `harbor changes` had its node make the JSON, and quote it in more JSON. It now gets the notes as they are, and writes the lines while another thread fetches. A `set` is written straight out.
+
+[`fetch-by-spans.patch`](../experiments/feed/fetch-by-spans.patch), on 821e1aea, goes further: a hub asks for spans of epochs that it sizes itself, four at a time, so that no home cuts a fetch short for the others. It passed 200 seeds.
+But its only timing ran beside the whole test suite. There p99 was up to 19 ms with one reader, and 1.1 s at a million deliveries a second, and its run on 600 nodes did not end in time. It has shown no gain, so it stays out.
 
 ## How we know
 `harbor sim --feed` keeps three mirrors through every kind of fault, and compares each with the committed history after every commit. Its operator sometimes keeps little, or stops watching; otherwise no reader may be refused.

@@ -32,6 +32,14 @@ The main job pays one comparison for each record at the member, and each home lo
 **`PUBSUB` counts all nodes.** We had meant to count one node's, as Redis Cluster does. But Socket.IO asks `NUMSUB` how many servers must answer it, so with its ends on two nodes it would return too few answers, and no error.
 A key for each channel would make every subscription a write, and need leases. So the question and the answers are messages, and one key lists the nodes that relay. `PUBLISH` still replies with its own node's count: it would otherwise take two more commits.
 
+## What it costs
+[A message takes as long as a commit](../docs/features.md), since it is one. That is 20 times Redis's delay for one subscriber, and under three times for a hundred. Sending before the sync would match Redis, and announce commits that are then lost.
+
 ## How we know
+Celery, Bull, Socket.IO, Channels' pub/sub layer and Redisson's lock ran at their defaults on five nodes, once through one node, and once with each connection going to the next node. Celery is a test.
 In a quarter of the runs of `harbor sim --feed` nothing is watched, and every writer and some readers publish what they read and wrote. The subscriber must hear an order that explains them, each that committed, and none that was refused.
 An audit with mirrors has subscribers too, and its blocks and scripts publish, the failing ones included. A transcript of 27 commands gives the same bytes as Redis 7.0, in both protocols.
+
+## What we got wrong
+- **Messages at first stayed behind at an early commit.** A `WATCH` loop that holds its keys commits the commands between `WATCH` and `EXEC` that way, so a `PUBLISH` there would have been answered and not sent. We found it by reading, before it had run.
+- A session that is driven without its server has no relay, and its `SUBSCRIBE` waited for ever. The fuzzer drives one so. It is now refused.

@@ -11,7 +11,7 @@ A bad batch job at noon cost all the morning's work, since the only way back was
 |---|---|
 | The notes that readers get | The plan at first, and it needed nothing new in the cluster. But they have only database 0, no tokens, no scripts and no table's list of indexes. A renamed large collection says "read again", which would end the archive. A guest writes its own, so it could spoil the very backup that is to undo its harm. And each kind of collection would need a second writer, for the replay |
 | Whole objects, copied by the hub | Exact, and a replay is a table of last values. But a push to a queue writes a leaf of up to 8 KiB. At 5,000 a second the feed's 256 MiB would last some 13 s, and a restart of the command would be a gap |
-| **Patches, made by the hub** | As exact. A push takes about 100 bytes. The hub compares two values that it has at hand anyway |
+| **Patches, made by the hub** | As exact. A push takes under 250 bytes, which a test holds it to. The hub compares two values that it has at hand anyway |
 
 A patch has one stretch in common at the start, after 16 bytes for a leaf's count, and one at the end. That fits a change in one place, which is what a leaf gets. No search is made for more.
 A backup does not hold objects as they are stored: it leaves out marks and dates. So a patch takes only from bytes that the driver calls steady, counts them from the end, and carries their checksum. A replay that goes wrong therefore stops, and says where.
@@ -34,3 +34,5 @@ The homes filter the walk, and the search for orphans is left out unless an earl
 - In half the runs of `harbor sim --feed`, a fourth mirror applies the patches to a snapshot through every kind of fault, and must equal a later snapshot. The planted bug, a deletion with no patch, is caught.
 - Three nodes write to a map, a queue, a table and plain keys, with tokens. Nine states from the archive equal backups taken at those positions, byte for byte.
 - An audit with mirrors has a backup follow through all its episodes, and kills it after each. Two states are restored into a new cluster, and count as reads in the history.
+
+What following costs the main job has not been measured. It logs about as much as [watching every key](feed.md#what-it-costs) does.

@@ -46,7 +46,7 @@ fn five_nodes_keep_every_promise_to_blocking_pops_and_large_collections() {
 #[test]
 fn five_nodes_keep_every_promise_to_mirrors_of_the_feed() {
     let further = Clients { mirrors: 2, ..Clients::default() };
-    let history = run_with(5, further, &[Minority, Blackout, Membership, Partition]);
+    let history = run_with(5, further, &[Minority, Blackout, Membership, Partition, Restores]);
     assert!(history.mirrors.len() == 2 && history.mirrors[0][0].len() >= 100, "too little load");
     assert!(history.hearings.iter().map(|it| it.ids.len()).sum::<usize>() >= 100, "too few messages");
 }

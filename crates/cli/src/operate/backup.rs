@@ -21,7 +21,7 @@ pub struct BackupArgs {
     #[command(flatten)]
     dir: Dir,
     /// Keep running, and save every commit, so that any moment can be restored. Run it again to go on
-    // It loses a second of commits, and not a day's. It is off because the cluster then logs each write twice. Give it where
+    // It loses the last moments' commits, and not a day's. It is off because the cluster then logs each write twice. Give it where
     // last night's state is not good enough. See journal/restoring-to-a-moment.md.
     #[arg(long)]
     follow: bool,
