@@ -14,7 +14,7 @@ so each write waited for two epochs, and each of those for a record and [a mark]
 | **A head count, whatever is being written** | Chosen. A proof has seen no value, so it needs no epoch |
 | The same among several hubs | Each count costs every hub as many packets as an epoch, and hubs are what limits nine nodes. Not built |
 
-The proof still waits for [any sync that was asked for](bugs/1706-abandoned-write-behind-hung-disks.md), and for the epochs that had closed 10 to 20 ms before it came. So beside writes, hung disks stop proofs within 20 ms, where they did at once. On an idle cluster that is 250 ms, as before.
+The proof still waits for [any sync that was asked for](bugs/1706-abandoned-write-behind-hung-disks.md), and for the epochs that had closed 10 ms before it came. So beside writes, hung disks stop proofs after 10 ms, where they did at once. On an idle cluster that is 250 ms, as before.
 
 ## Results
 b3ee2c13 and this build in turn, on one machine and one disk, with other work paused. This build has the thin link. Clients use a plain member where there is one, and Python is a guest, in a development build.

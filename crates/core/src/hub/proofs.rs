@@ -15,7 +15,7 @@ use crate::types::{Epoch, MemberIndex, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A proof waits for the epochs that had closed between one and two of these before it came.
+/// A proof waits for the epochs that had closed so long before it came.
 const A_WHILE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -24,8 +24,8 @@ pub(super) struct Proofs {
     waiting: VecDeque<Proof>,
     /// What the next must wait for.
     needs_durable: Epoch,
-    /// When it last looked which epoch was the last closed.
-    sample: (Time, Epoch),
+    /// The epochs that have closed and are not yet durable, each with when. Oldest first.
+    closed: VecDeque<(Time, Epoch)>,
 }
 
 struct Proof {
@@ -52,10 +52,8 @@ impl Proofs {
         head_count: &mut HeadCount,
         epoch: Epoch,
     ) {
-        if cx.now - self.sample.0 >= A_WHILE {
-            self.needs_durable = self.needs_durable.max(self.sample.1);
-            self.sample = (cx.now, Epoch(epoch.0.saturating_sub(1)));
-        }
+        let old = self.closed.iter().rev().find(|(at, _)| cx.now - *at >= A_WHILE);
+        self.needs_durable = self.needs_durable.max(old.map_or(Epoch(0), |&(_, epoch)| epoch));
         let (count, needs_durable) = (head_count.want(), self.needs_durable);
         self.waiting.push_back(Proof {
             member_index,
@@ -77,6 +75,11 @@ impl Proofs {
         sessions: &SessionTable,
     ) -> Time {
         let (counted, durable) = (head_count.completed(), epochs.watermark());
+        let last = Epoch(epochs.open().0.saturating_sub(1));
+        if last > durable && self.closed.back().is_none_or(|&(_, noted)| noted < last) {
+            self.closed.push_back((cx.now, last));
+        }
+        while self.closed.pop_front_if(|(_, epoch)| *epoch <= durable).is_some() {}
         let is_proved = |proof: &mut Proof| {
             proof.count <= counted && proof.needs_durable <= durable || proof.epoch <= durable
         };

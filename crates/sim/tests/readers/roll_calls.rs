@@ -138,11 +138,18 @@ fn a_proof_beside_writes_waits_only_for_older_epochs_and_for_a_sync_that_was_ask
             assert_eq!((story.outcome(proof).is_none(), story.outcome(write)), (waits, None));
         }
         story.expect_commit(write);
-        story.run_for(ms(2000));
-        story.want_sync(node);
-        let proof = proof(&mut story, node);
-        let ended = story.expect_commit(proof);
-        assert!(ended.ended_at - ended.submitted_at >= ms(300));
+        for asks_for_sync in [false, true] {
+            story.run_for(ms(2000));
+            if asks_for_sync {
+                story.want_sync(node);
+            } else {
+                story.submit(node, txn().set("berth", 3));
+                story.run_for(ms(30));
+            }
+            let proof = proof(&mut story, node);
+            let ended = story.expect_commit(proof);
+            assert!(ended.ended_at - ended.submitted_at >= ms(250));
+        }
     }
 }
 
