@@ -74,7 +74,8 @@ impl LocalMember {
             }
             return self.proceed_out_of_turn(cx, id);
         }
-        cx.counters.snapshot_commits += 1;
+        // A proof has read no snapshot.
+        cx.counters.snapshot_commits += u64::from(txn.rare.strayed || !txn.wants().is_empty());
         self.let_go(cx, id);
         self.finish(cx, id, Ok(()));
     }
