@@ -55,3 +55,5 @@ In each language a test puts a few dozen awkward values in each place of a row t
 | A key that exists | Replace; skip; refuse | **Refuse, unless it is equal.** So nothing newer is lost by default, and an import that was cut short can be repeated |
 | One transaction for all | | No. It would need a table that is built aside and then renamed, which the feed cannot describe |
 | Redis's hashes and sets | | Left out. Their layout belongs to the Redis layer, which a guest does not have |
+
+A CSV file's delimiter was first the one that gave the widest header. Values with bars in them then made a row of data pass for the header, in silence. Now the earliest header wins, if any other row is as wide.

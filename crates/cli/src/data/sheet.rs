@@ -45,15 +45,21 @@ impl Sheet {
         };
         let filled = |record: &StringRecord| record.iter().filter(|cell| !cell.trim().is_empty()).count();
         let is_filled = |record: &StringRecord| filled(record) > 0;
-        // The header is the first row with several cells. Its delimiter is that which gives it most.
+        // The header is the first row with several cells. A row that no other is as wide as may be a title.
         let header = DELIMITERS.into_iter().rev().filter_map(|delimiter| {
             let top = Vec::from_iter(records(delimiter).flatten().filter(is_filled).take(HEADER_WITHIN));
             let widest = top.iter().map(filled).max()?;
-            let header = top.into_iter().find(|it| filled(it) >= 2.max(widest.div_ceil(2)))?;
-            Some((std::cmp::Reverse(header.position()?.byte()), filled(&header), delimiter, header))
+            let header = top.iter().find(|it| filled(it) >= 2.max(widest.div_ceil(2)))?.clone();
+            let agreeing = top.iter().filter(|it| it.len() == header.len()).count();
+            Some((
+                std::cmp::Reverse(header.position()?.byte()),
+                (agreeing, filled(&header)),
+                delimiter,
+                header,
+            ))
         });
         let (start, _, delimiter, header) = header
-            .max_by_key(|&(start, width, ..)| (width, start))
+            .max_by_key(|&(start, fit, ..)| (fit.0 > 1, start, fit))
             .context("it has no header that names a column of keys and at least one other")?;
 
         let is_padded = header.iter().skip(1).all(|name| name.starts_with(' '));

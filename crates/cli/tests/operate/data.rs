@@ -179,6 +179,10 @@ fn a_file_as_a_spreadsheet_saves_it_reads_like_a_clean_one() {
         let row = Container { block: "007".into(), seal: None, net_tonnes: 2.5, ..container(0) };
         assert_eq!(by_block(&guest), [("Æ".into(), row)]);
     }
+    cluster.run(&format!("import {}", file(&cluster, "notes.csv", "key;value\nnote;a, b, c\n")));
+    assert_eq!(cluster.run("get note").trim(), r#""a, b, c""#);
+    let tags = file(&cluster, "tags.csv", "id,tags\n2,d,x|e|f\n1,a|b|c\n3,g|h|i\n");
+    cluster.refuses(&format!("import {tags}"), "line 2: its cell");
     let ships = file(&cluster, "ships.csv", "name,code,crew\nAurora,007,9\nBorealis,12,\n");
     assert!(
         cluster
