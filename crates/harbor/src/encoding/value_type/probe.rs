@@ -13,6 +13,7 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed, Error as _, IntoDeseria
 use std::any::type_name;
 use std::cell::Cell;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// Beyond so many parts, and so deep, nothing is said.
 const MOST_PARTS: usize = 500;
@@ -68,7 +69,9 @@ struct Describer {
 impl ValueType {
     /// Describes `T`.
     pub fn of<T: Serialize + DeserializeOwned>() -> ValueType {
-        let probe = |probe: Probe| _ = probe.enter(std::marker::PhantomData::<T>);
+        // Code of the user's may unwrap the probe's error.
+        let probe =
+            |probe: Probe| _ = catch_unwind(AssertUnwindSafe(|| probe.enter(std::marker::PhantomData::<T>)));
         let (mut described, _) =
             Describer { probe, path: Vec::new(), outer: Vec::new(), parts: 0 }.describe();
         described.find_omissions(&|value| typed::rewritten::<T>(&value));
@@ -383,11 +386,12 @@ impl<'de> de::SeqAccess<'de> for Probe<'_> {
     type Error = Error;
 
     /// The way to an item is past those before it, which can be made up only if they are numbers, flags or strings.
+    /// A type that takes an error for its default does not get the list to go on.
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
         let [Turn::Nth(wanted), ..] = *self.path else { return stop() };
         self.given += 1;
         let item = match type_name::<S::Value>() {
-            _ if self.given > wanted => self.onward().enter(seed),
+            _ if self.given == wanted + 1 => self.onward().enter(seed).and(stop()),
             "bool" => seed.deserialize(false.into_deserializer()),
             "alloc::string::String" => seed.deserialize("".into_deserializer()),
             name if name.chars().all(char::is_alphanumeric) => seed.deserialize(0_u8.into_deserializer()),
@@ -407,7 +411,7 @@ impl<'de> de::MapAccess<'de> for Probe<'_> {
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
-        self.onward().enter(seed)
+        self.onward().enter(seed).and(stop())
     }
 
     fn next_entry_seed<K: DeserializeSeed<'de>, V: DeserializeSeed<'de>>(

@@ -157,3 +157,19 @@ fn a_description_is_stored_whole() {
     let (kind, bytes) = typed::encode(&described).unwrap();
     assert_eq!(typed::decode(kind, &bytes), Ok(described));
 }
+
+#[test]
+fn a_type_that_ignores_errors_or_unwraps_them_is_described_as_checked() {
+    #[derive(Serialize)]
+    struct Careless<const UNWRAPS: bool>(u8);
+    impl<'de, const UNWRAPS: bool> Deserialize<'de> for Careless<UNWRAPS> {
+        fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            let number = u8::deserialize(from);
+            assert!(number.is_ok() || !UNWRAPS);
+            Ok(Careless(number.unwrap_or_default()))
+        }
+    }
+    let expected = ValueType::List(ValueType::integer(0, 255).checked().into());
+    assert_eq!(ValueType::of::<Vec<Careless<false>>>(), expected);
+    assert_eq!(ValueType::of::<Vec<Careless<true>>>(), expected);
+}
