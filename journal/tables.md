@@ -35,26 +35,27 @@ All of this is from the development profile, on three nodes of one 32-core machi
 | A range of 100 rows, with one reader and no writer: p50 / p99 in ms | 5 | 0.6 / 2.7 to 4.4 | 0.6 / **5.4** |
 | The newest 100, from 32 stripes | 5 | 0.8 to 1.1 / 1.6 to 2.9 | 1.3 / 3.7 |
 
+Later, at a load of 40 and with 200,000 rows, inserts had 0.35 and 0.36, and changes of another field 0.98 and 1.07.
 A change of another field has two objects, the row and the root, where a plain key has one. We did not try 64 stripes, as the trial had: a run may guess at only about 60 parts in a trip.
 
 **The yard,** in Python, with 100,000 rows and 64 planners in two processes. A move of [the example](../python/examples/yard.py) changes two stacks, a row, an index and a crane's queue, and the feed is its log.
-It had 0.61, 0.50 and 0.51 of the rate of a move of plain keys alone, with 1.03 runs a commit. With maps and a log that were kept by hand it had under a tenth.
+It had 0.61, 0.50 and 0.51 of the rate of a move of plain keys alone, with 1.03 runs a commit. Three later runs on a busier machine gave 0.62, **0.36 and 0.45.** With maps and a log that were kept by hand it had under a tenth.
 
-**An import is still slower than Redis's.** 320,000 rows with two indexes took 33.6 s in batches of 10,000, and 30.1 s with two in flight. Redis with `appendfsync always` took 19.9 and 17.9 s in turn, with the stacks as well. With maps it had taken 129 s.
-- Python's check that each row reads back equal is 20 to 30 µs of the 100 for each row.
-- A batch rewrites a leaf for each row that falls apart from the others, and each of its trips asks for all its objects again. So the 2 million rows took 373 s, twenty times as long as 200,000.
-- That was before a batch asked for its inner nodes and their new names ahead, which took it from ten or eleven trips to five at most.
-- Batches in flight want the same leaves, and give them up between trips. Four of 1,000 rows ran 2.6 times each, and took 27.5 s where one at a time took 16.5.
+**An import** has [a section of its own](#loads).
 
 **A map,** with 256 writers and 200,000 entries:
 
-| Retries each | Splits put off | And the tally added at the end, three runs |
-|---|--:|--:|
-| A random key | 0.027 | 0.000 |
-| One removed, and one added | 0.85 | 0.11 |
-| A key that rises | 0.16 | 0.27 to 0.57 |
+| Retries each | Splits put off | And the tally added at the end | And leaves of 16 times their size | And the two changes below |
+|---|--:|--:|--:|--:|
+| A random key | 0.027 | 0.000 | 0.002 | 0.000 |
+| One removed, and one added | 0.85 | 0.11 | 0.08 | 0.11 to 0.20 |
+| A key that rises | 0.16 | 0.27 to 0.57 | 0.23 to 0.42 | 0.06 to 0.19 |
 
-A map has no stripes, so its last leaf can fill up while its split waits in the queue. We do not know why that is worse in the later runs, which also had leaves filled to 70%. With 64 writers in Python, a removal and an insert took 1.02 to 1.05 runs.
+A map has no stripes. We guessed that its last leaf filled up while its split waited in the queue, but more room gained little. Two other causes were then mended together:
+- The piece with the asker's key kept the leaf's number. By then that was an early piece, so all who waited had the wrong leaf. Now the last keeps it, if the key was near the end.
+- A writer with a stale hint read its way down, and lost its run to the next split while it queued. It now only peeks, as a table's does.
+
+We do not know what causes the rest. A test of 256 writers on three members, at a load of 130, had 0.22 where we had aimed at 0.1, so no test guards this yet. The columns were measured at different loads. With 64 writers in Python, a removal and an insert took 1.02 to 1.05 runs.
 
 ## The shape
 | Question | Options | Chosen, and why |
@@ -77,9 +78,48 @@ A map has no stripes, so its last leaf can fill up while its split waits in the 
 ## Splits that are put off
 A split needs the leaf's parent and a new name. Its writer has read the leaf by then, and loses its run if that changes during the trip, as a busy leaf does. All who are queued behind it find the same.
 
-Now a leaf of a table or a map may grow to four times its size. The writer that takes it past each further kilobyte asks its own node for a split, which declares its parts, and so loses nothing. The stored form is the same.
+Now a leaf of a table or a map may grow to 16 times its size, or to four if one run fills it. The writer that takes it past each further kilobyte asks its own node for a split, which declares its parts, and so loses nothing. The stored form is the same.
 A request that is lost is made again by a later writer. Redis's commands, procedures and batches still split at once, and so does a removal that merges two leaves.
 Any split now leaves its pieces at most 70% full. After a bulk load they had been full, so that each next insert split one.
+
+## Loads
+With `extend`, 320,000 rows with two indexes took 33.6 s in batches of 10,000, and 30.1 s with two in flight. Redis with `appendfsync always` took 19.9 and 17.9 s in turn, with the stacks as well. With maps it had taken 129 s.
+A profile of 200,000 rows showed three costs, one after another:
+
+| For each row | µs | Why |
+|---|--:|---|
+| Python's check that it reads back equal | 20 | Four conversions and a walk, for each row by itself |
+| The body in Rust | 19 | A batch rewrites a leaf for each row that falls apart from the others. So 2 million rows took 373 s, twenty times as long as 200,000 |
+| The hub and the member | 19 | Each of a batch's four or five trips asks for all its objects again |
+
+| Option | Verdict |
+|---|---|
+| Batches in flight | They want the same leaves, and give them up between trips. Four of 1,000 rows ran 2.6 times each, and took 27.5 s where one at a time took 16.5 |
+| Build the table under another key, and rename it | Atomic, but the feed could only say "read again", and nobody could write meanwhile |
+| Load with no index, and then backfill | The backfill goes by key, so it rewrites as many leaves, and reads each row again |
+| **Put the entries off, and add them sorted** | Each leaf is written once. It needs to know that no row has changed meanwhile |
+
+So an index of an empty table may be *loading* (`tree/table/load.rs`). Every writer reads the root, and any but the loader turns that into *building*. The loader then drops its entries, and backfills. A writer pays one write of the root, once.
+Each of the loader's transactions counts a serial in the root up. So one that is repeated after `Unknown`, or that meets a table put back from older disks, is out of step and falls back too.
+The price is that those indexes answer no query during the load. So a load of one batch, or into a table that has rows, keeps them as it goes.
+
+Three smaller changes came with it, and were not timed apart:
+- A batch learns from the tree which keys exist, and fetches the new rows' own parts last. So only one trip has them.
+- A thread stores one batch while the caller encodes the next.
+- Python copies each flat dataclass, and checks 128 at once. We first checked the records themselves. A test with a generator that yields one object again and again showed that all rows then got its last value.
+
+The body in Rust now takes 7.5 µs a row, and the hub 4. Python's own thread is the limit.
+
+Seconds for the 320,000 rows, on five nodes of the development profile, each in turn with Redis. The machine had a load of 40 to 100 from other work.
+
+| | Harbor | Redis |
+|---|--:|--:|
+| `load` in Python, with no stacks | 7.7, 5.1 | 10.0, 6.9 |
+| `harbor import` of CSV, with no stacks | 8.6, 7.0 | 10.0, 6.9 |
+| [The example](../python/examples/yard.py), with its 80,000 stacks | **9.2,** 9.6, **11.7** | 8.1, 9.9, 9.5 |
+
+**So the whole yard is about level with Redis, and not below it.** The stacks cost Python's thread some 3 s. A list of scalars now skips the check that it reads back equal, which cut the process's time from 11 s to 7.9 to 10.9.
+At a load of 130 to 170 the example then took 16.3, 14.4 and 9.8 s against 8.6 to 8.9, so its gain was not shown. 2 million rows took 55 s, at a load of over 300. An export of the 320,000 took 2.8 s, and one query of them all 6 s in Python.
 
 ## Large queries
 A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
@@ -100,10 +140,13 @@ Redis's bodies are left out, for their memory is the node's.
 
 A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. The random runs have none: one needs 64 MiB of values.
 
-A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer. Ten keys of 125,000 took 141 ms in Python, and all took 578. The aim was a tenth, and each page still waits for an epoch.
+A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
+
+Python's `snapshot` has the items of collections. Their parts do not have the prefix, and a snapshot cannot be walked twice. So it tries a filtered walk, and holds back up to 16 MiB of it. If that meets a large collection, or has more, it begins again with no filter.
 
 ## How we know
 - A model test runs writes, batches, all forms of query, a drop and a build of an index, copies and the collector against a `BTreeMap`, through stale hints, with splits that come late or never.
 - `harbor sim --collections` has a table in seeds 300 to 499 of each 500. Its clients keep copies of the rows under plain keys, race for a free berth and for unique seals, and rebuild an index, under the usual faults. No part may be left.
-- Both catch two planted bugs: a range that skips a stripe, and a row that keeps its old entry.
+- Another runs loads among other writers, backfills, repeated batches and lost disks. It catches a planted writer that does not end the load. Loads are not in the simulator.
+- The first two catch two planted bugs: a range that skips a stripe, and a row that keeps its old entry.
 - In the audit, each body of the library that declares nothing also keeps a table with two indexes, and checks it against a plain key. No bug is planted there.

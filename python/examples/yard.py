@@ -61,8 +61,9 @@ def fill_stacks(numbers: range, tx: Tx) -> None:
 
 def load(node: Harbor, stacks: int) -> None:
     batches = [range(first, min(first + 1000, stacks)) for first in range(0, stacks, 1000)]
+    in_flight = [node.submit(partial(fill_stacks, it), writes=map(stack, it)) for it in batches]
     node.load(YARD, arrivals(stacks))
-    for pending in [node.submit(partial(fill_stacks, it), writes=map(stack, it)) for it in batches]:
+    for pending in in_flight:
         pending.wait()
 
 

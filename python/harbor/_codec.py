@@ -218,6 +218,10 @@ class Codec(Generic[T]):
             return self._write(unchanged(value, bytes(memoryview(value))))
         if type(value) in SCALARS and (kind is Any or kind is type(value)):
             return value
+        if type(value) is list and type(kind) is GenericAlias and kind.__origin__ is list:
+            # Scalars of just the type that is named read back equal.
+            if len(kinds := {*map(type, value)}) == 1 and kinds <= SCALARS and (*kinds,) == kind.__args__:
+                return store(value)
         if kind is Any:
             # Data of the built-in classes reads back equal. Any other has to show that it does.
             with suppress(TypeError, EncodingError):

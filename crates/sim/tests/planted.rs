@@ -61,7 +61,7 @@ macro_rules! caught {
             | Bug::ReadOnInThePresent | Bug::ReadLongAcrossSnapshots | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
             | Bug::KeepNoPatchOfDeletion | Bug::PublishOnSnapshot
-            | Bug::SkipStripe | Bug::LeaveOldIndexEntry
+            | Bug::SkipStripe | Bug::LeaveOldIndexEntry | Bug::WriteUnseenByLoad
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };
 }

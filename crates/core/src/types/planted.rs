@@ -116,6 +116,8 @@ pub enum Bug {
     SkipStripe,
     /// A row that changes keeps its old entries in the indexes.
     LeaveOldIndexEntry,
+    /// A writer of a table does not end the load that has put its indexes off.
+    WriteUnseenByLoad,
     // Redis
     WatchWithoutConfirming,
     KeepMarksUncommitted,

@@ -260,7 +260,16 @@ impl RawMap {
 
     /// The leaf of `key`, if the hints lead to it. The rest of the path is only a guess.
     fn shortcut(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<(Path, Node)>> {
-        self.guess_leaf(parts, Target::Key(key), mode, |leaf| leaf.covers(key))
+        let guess =
+            |parts: &mut dyn Parts| self.guess_leaf(parts, Target::Key(key), mode, |leaf| leaf.covers(key));
+        let found = guess(parts)?;
+        // A writer that read its way down would lose its run to the next split, while it queued for a busy leaf.
+        let is_hinted = self.0.shape == Shape::Plain && !self.is_small() && self.root().hints.is_some();
+        if found.is_none() && is_hinted && mode == Mode::Write && parts.later_splits().is_some() {
+            self.0.gather(parts, &[key])?;
+            return guess(parts);
+        }
+        Ok(found)
     }
 
     /// The leaf that the hints suggest, if it `fits`. Any leaf that exists is in the tree, for a map of this shape

@@ -68,16 +68,23 @@ impl Tree {
             }
         }
         let (collection, hints, key) = (self.part(TOP).collection(), self.root.hints.clone(), key.to_vec());
+        let rises = new.search(&key).0 >= new.len() * 3 / 4;
         splits.push(Split {
             wanted,
-            body: Arc::new(move |parts| split(parts, collection, hints.clone(), &key)),
+            body: Arc::new(move |parts| split(parts, collection, hints.clone(), &key, rises)),
         });
         true
     }
 }
 
 /// It needs no root. While a tree's top exists, the collector has not begun on it, and will find the new leaves too.
-fn split(parts: &mut dyn Parts, collection: u64, hints: Option<Arc<Hints>>, key: &[u8]) -> Result<()> {
+fn split(
+    parts: &mut dyn Parts,
+    collection: u64,
+    hints: Option<Arc<Hints>>,
+    key: &[u8],
+    rises: bool,
+) -> Result<()> {
     if parts.part(PartId::top(collection), Mode::Read)?.is_none() {
         return Ok(());
     }
@@ -89,7 +96,7 @@ fn split(parts: &mut dyn Parts, collection: u64, hints: Option<Arc<Hints>>, key:
     if !leaf.is_overfull(MAP_LEAF_BYTES) {
         return Ok(());
     }
-    // The piece that has the key is the one that keeps the leaf's number.
-    let at = leaf.search(key).0;
+    // The piece that keeps the leaf's number is that with the key. Where keys rise, those who wait have later ones by now.
+    let at = if rises { leaf.len() - 1 } else { leaf.search(key).0 };
     tree.replace(parts, path, leaf.splice(at..at + 1, []), leaf)
 }

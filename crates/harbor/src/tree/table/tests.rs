@@ -401,3 +401,63 @@ fn a_salvaged_table_keeps_its_rows_and_its_indexes_agree_with_them() {
     }
     assert_eq!(unbuilt, 49);
 }
+
+/// A load's transactions, of which some are repeated or lost with the disks, among those of others.
+fn load_among_others(seed: u64, planted: Option<Bug>) -> bool {
+    let (mut rng, mut model) = (Rng::with_seed(seed), Model::new());
+    let indexes = [by_owner(), Index::new("at", ["at"]).rising(), Index::new("seal", ["seal"]).unique()];
+    let mut world = World::with_indexes(indexes);
+    world.parts.planted = planted;
+    let (mut step, mut entries) = (world.run(0, |table, parts| table.begin_load(parts)).unwrap(), Vec::new());
+    let mut earlier = (world.clone(), model.clone());
+    let mut meddle =
+        |world: &mut World, model: &mut Model, rng: &mut Rng| match (rng.u32(..30), rng.u32(..600)) {
+            (0, key) => _ = (world.write(1, &stored([(key, None)])).unwrap(), model.remove(&key)),
+            (1, key) => {
+                let row = Row { at: -1, ..row(key) };
+                _ = (world.write(1, &stored([(key, Some(row.clone()))])).unwrap(), model.insert(key, row));
+            }
+            (2, _) => _ = (world.run(1, |table, parts| table.clear(parts)).unwrap(), model.clear()),
+            (3, _) => _ = world.run(1, |table, parts| table.begin_backfill(parts)).unwrap(),
+            (4, _) => (*world, *model) = earlier.clone(),
+            (5..10, _) => earlier = (world.clone(), model.clone()),
+            _ => {}
+        };
+    for batch in 0..4 {
+        let rows = Model::from_iter((0..150).map(|n| 4 * n + batch).map(|key| (key, row(key))));
+        let changes = stored(rows.iter().map(|(&key, row)| (key, Some(row.clone()))));
+        let tries = (0..1 + rng.u8(..20) / 19)
+            .map(|_| world.run(0, |table, parts| table.load(parts, &changes, step)));
+        let put_off = Vec::from_iter(tries).pop().unwrap().unwrap().put_off;
+        step = step.map(LoadStep::next).filter(|_| put_off.is_some());
+        entries.extend(put_off.into_iter().flatten());
+        model.extend(rows);
+        meddle(&mut world, &mut model, &mut rng);
+    }
+    entries.sort();
+    for batch in entries.chunks(500) {
+        let is_in_step =
+            |&step: &_| world.run(0, |table, parts| table.add_loaded(parts, batch, step)).unwrap();
+        step = step.filter(is_in_step).map(LoadStep::next);
+        meddle(&mut world, &mut model, &mut rng);
+    }
+    let was_put_off = world.run(0, |table, _| table.end_load(step)).unwrap().is_empty() && step.is_some();
+    while let Some(begun) = world.run(0, |table, parts| table.begin_backfill(parts)).unwrap() {
+        let page = world.run(0, |table, parts| table.next_page(parts, &begun, usize::MAX)).unwrap().unwrap();
+        world
+            .run(0, |table, parts| table.fill(parts, &page).and_then(|()| table.end_backfill(&page, true)))
+            .unwrap();
+    }
+    assert_eq!(world.run(0, |table, _| Ok(table.indexes().len())).unwrap(), 3);
+    world.must_hold(&model);
+    was_put_off
+}
+
+#[test]
+fn a_load_leaves_just_the_entries_of_the_rows_whatever_others_do() {
+    let undisturbed = (0..200).filter(|&seed| load_among_others(seed, None)).count();
+    assert!((20..150).contains(&undisturbed), "{undisturbed}");
+    let is_caught =
+        |seed| std::panic::catch_unwind(|| load_among_others(seed, Some(Bug::WriteUnseenByLoad))).is_err();
+    assert!((0..200).any(is_caught));
+}

@@ -105,7 +105,7 @@ impl RawTable<'_> {
             parts.prefetch_new_parts(&self.foresee_rows(rows.keys(), Mode::Write))?;
         }
         self.apply(parts, edits, inner)?;
-        if !puts_off && changed.clone().next().is_some() {
+        if !puts_off && changed.clone().next().is_some() && !parts.has_planted(Bug::WriteUnseenByLoad) {
             self.interrupt_load()?;
         }
         if written.added > 0 && !self.schema.has_types() {
