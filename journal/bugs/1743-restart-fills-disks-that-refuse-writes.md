@@ -1,4 +1,4 @@
-# 1743. A restart fills disks that have less than two segments free
+# 1743. A restart fills a store that has less than two segments free
 
 **Status:** open
 
@@ -8,10 +8,10 @@
 
 **Cause,** by reading. A new view and a checkpoint's slice must be written whatever the room. The log grows by whole segments of 4 MiB, and the reserve is only counted, so another program can take it. For the same reason, one that takes the space between two looks, or during a rewrite, stops the node.
 
-**Proposed fix,** not tried. Each node keeps its reserve as allocated segments, and allocates a rewrite's before it reports the room.
+**Mended for nodes with files of their own.** Once its log has 16 segments, a node keeps four free ones allocated, and a smaller log keeps fewer.
 
-That changes how every disk is laid out, also one with ample room.
+**Proposed fix,** not tried. Each keeper begins its own files in each view, so it would have to take over the free segments of the last.
 
 **Considered, and not built.** To put off the checkpoint that lets a member catch up, while the disks have under three segments free. The restarted node would then serve nobody until there is room, and a rolling restart would still end in an outage. A view's own epochs may need a new segment too.
 
-**Test.** `restarts_fill_no_disk_that_refuses_writes` in `crates/sim/tests/log/room.rs` is expected to fail.
+**Test.** `restarts_fill_no_store_that_refuses_writes` in `crates/sim/tests/log/room.rs` is expected to fail.

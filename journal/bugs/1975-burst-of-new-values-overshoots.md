@@ -1,6 +1,6 @@
 # 1975. A burst of new values from many guests fills disks that are nearly full
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of the fix of [1741](1741-burst-outruns-the-reserve-on-the-disks.md), in the simulator.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Each member and guest may have one record on its way, and the ration counts only the members. The hub can delay such a record, but not refuse it. Delay helps only with overwrites, for which a checkpoint makes room.
 
-**Proposed fix,** not tried. While there is a ration, a heavy record needs a pass from the hub before it is sent.
+**Fix.** The hub accepts records only [on credit](../room.md#bursts). One that was sent before its member had heard that the disks are full is judged again.
 
-**Test.** `new_values_from_many_guests_fill_no_disk` in `crates/sim/tests/log/room.rs` is expected to fail.
+**Test.** `new_values_from_many_guests_fill_no_disk` and `bursts_from_many_guests_fill_no_store` in `crates/sim/tests/log/room.rs`.

@@ -700,7 +700,7 @@ At e4d223f it was busy during the first two.
 | [1740](1740-full-disks-refuse-the-end-of-a-restore.md) | Full disks refuse the end of a restore, and a flush | fixed |
 | [1741](1741-burst-outruns-the-reserve-on-the-disks.md) | A burst of large writes fills disks that are nearly full | fixed |
 | [1742](1742-containers-count-the-same-space.md) | Nodes in containers each count the same free space | fixed |
-| [1743](1743-restart-fills-disks-that-refuse-writes.md) | A restart fills disks that have less than two segments free | open |
+| [1743](1743-restart-fills-disks-that-refuse-writes.md) | A restart fills a store that has less than two segments free | open |
 | [1744](1744-one-short-disk-refuses-as-a-view-begins.md) | One short disk can have writes refused as a view begins | fixed |
 | [1745](1745-cancelled-removal-still-asks-for-room.md) | A removal that was taken back still asks for room | fixed |
 | [1746](1746-roles-keep-going-to-nodes-that-flap.md) | Roles keep going to nodes whose data links flap | fixed |
@@ -719,7 +719,7 @@ At e4d223f it was busy during the first two.
 | [1802](1802-python-follow-repeats-an-equal-value.md) | Python's `follow` gives an equal value again | fixed |
 | [1970](1970-guest-that-may-write-delays-others.md) | A hostile guest that may write can hold others up, and any can flood its hub | open |
 | [1971](1971-member-waits-behind-a-burst-of-readers.md) | A member's write waits behind another member's burst that reads the same key | open |
-| [1975](1975-burst-of-new-values-overshoots.md) | A burst of new values from many guests fills disks that are nearly full | open |
+| [1975](1975-burst-of-new-values-overshoots.md) | A burst of new values from many guests fills disks that are nearly full | fixed |
 | [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | open |
 | [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | fixed |
 | [1941](1941-salvage-drops-a-map-in-silence.md) | A salvage drops a map in silence if the record that made it large is lost | fixed |

@@ -75,7 +75,7 @@ fn bytes_written_to_a_store(capacity: Option<u64>) -> u64 {
 }
 
 #[test]
-fn a_store_uses_its_segments_again_on_a_disk_that_has_a_ration() {
-    let [endless, rationed] = [None, Some(100 << 20)].map(bytes_written_to_a_store);
-    assert!(rationed < endless * 11 / 10, "{rationed} bytes against {endless}");
+fn a_store_uses_its_segments_again_on_a_disk_that_limits_credit() {
+    let [endless, limited] = [None, Some(100 << 20)].map(bytes_written_to_a_store);
+    assert!(limited < endless * 11 / 10, "{limited} bytes against {endless}");
 }

@@ -52,6 +52,7 @@ macro_rules! caught {
         /// named here, so skewed ones, `log/stores.rs`,
         /// `cancelled_handoffs.rs`, `random/expiry.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::HostExpiredCall | Bug::KeepEveryRun
+            | Bug::TrustOldNewsOfRoom
             | Bug::CountUnheardSharer | Bug::CountWithoutBookmark | Bug::LeaveStoreUnsealed | Bug::ReportBeforeFollowing
             | Bug::LeaveBookmarksOpen | Bug::ListBeforeBookmark | Bug::BookmarkBeforeOwnWrites | Bug::TrustAnyStore
             | Bug::TrustOldBookmark | Bug::MarkBeforeSync | Bug::LookForSealFirst

@@ -11,7 +11,6 @@
 
 use crate::table::Map;
 use crate::types::client::TxnId;
-use crate::types::memory::DiskRation;
 use crate::types::settings::Limits;
 use std::collections::VecDeque;
 
@@ -20,24 +19,13 @@ const WAITING_WINDOWS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Budget {
-    shares: Map<TxnId, BudgetShare>,
+    shares: Map<TxnId, usize>,
     spent: usize,
-    /// The part of that which counts against a ration.
-    rationed: usize,
     /// The two lines get as many bytes, so that a long one of sleepers keeps no objects held.
     holders: Line,
     sleepers: Line,
     /// How many more the holders have had, while both lines have been in use.
     holders_lead: isize,
-    ration: Option<DiskRation>,
-    /// Whether that is from an earlier session. A new hub may not have heard from the disks yet.
-    ration_is_old: bool,
-}
-
-struct BudgetShare {
-    bytes: usize,
-    /// As many, until they are durable. From then on the disks' news includes them.
-    rationed: usize,
 }
 
 #[derive(Default)]
@@ -70,7 +58,7 @@ pub(crate) enum BudgetGrantee {
 impl Budget {
     /// Takes a share for a record of this size, or else joins a line.
     pub fn ask(&mut self, limits: &Limits, txn: TxnId, bytes: usize, may_hold: bool) -> BudgetVerdict {
-        if bytes <= Limits::light_bytes_in(self.window_bytes(limits)) {
+        if bytes <= limits.light_bytes() {
             return BudgetVerdict::Go;
         }
         // A holder that has lost its objects is back with them.
@@ -116,37 +104,12 @@ impl Budget {
         self.holders.is_empty() && self.sleepers.is_empty() && self.holders_lead == 0
     }
 
-    pub fn set_ration(&mut self, ration: Option<DiskRation>) {
-        (self.ration, self.ration_is_old) = (ration, false);
-    }
-
-    pub fn note_new_session(&mut self) {
-        self.ration_is_old = true;
-    }
-
-    pub fn drop_old_ration(&mut self) {
-        self.ration.take_if(|_| self.ration_is_old);
-    }
-
-    /// Whether the disks might not take a record of this size.
-    pub fn exceeds_ration(&self, bytes: usize) -> bool {
-        self.ration.is_some_and(|it| bytes > it.record_bytes as usize)
-    }
-
-    /// Its early writes are durable, and its body goes on, perhaps for seconds.
-    pub fn note_durable(&mut self, txn: TxnId) {
-        if let Some(share) = self.shares.get_mut(&txn) {
-            self.rationed -= std::mem::take(&mut share.rationed);
-        }
-    }
-
     /// The transaction has ended.
     pub fn release(&mut self, txn: TxnId) {
         if !self.shares.is_empty()
             && let Some(share) = self.shares.remove(&txn)
         {
-            self.spent -= share.bytes;
-            self.rationed -= share.rationed;
+            self.spent -= share;
         }
     }
 
@@ -157,24 +120,12 @@ impl Budget {
     }
 
     fn take(&mut self, txn: TxnId, bytes: usize) {
-        if let Some(old) = self.shares.insert(txn, BudgetShare { bytes, rationed: bytes }) {
-            self.spent -= old.bytes;
-            self.rationed -= old.rationed;
-        }
-        self.spent += bytes;
-        self.rationed += bytes;
+        self.spent = self.spent + bytes - self.shares.insert(txn, bytes).unwrap_or(0);
     }
 
     /// Any room is room for one more, however large.
     fn has_room(&self, limits: &Limits) -> bool {
-        self.spent < limits.window_bytes && self.rationed < self.window_bytes(limits)
-    }
-
-    fn window_bytes(&self, limits: &Limits) -> usize {
-        self.ration
-            .map_or(usize::MAX, |it| it.window_bytes as usize)
-            .max(limits.least_ration())
-            .min(limits.window_bytes)
+        self.spent < limits.window_bytes
     }
 }
 

@@ -29,7 +29,7 @@ impl Hub {
                 Some((lock.object, (appraiser.expire)(self.table[lock].value(), before)?))
             }));
         let notes = self.describe(cx, number, &writes);
-        if !self.epochs.make_room(&writes, &notes) {
+        if !self.epochs.make_room(self.epochs.bytes_of(&writes, &notes)) {
             self.postponed.push(PostponedStep::Turn(number));
             return false;
         }

@@ -18,6 +18,7 @@
 //! | [`fetch_queue`] | as a home: objects that leave the shard or come back to it, and the values of hollow ones |
 //! | [`eviction`] | which idle objects to send home |
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
+//! | [`credit`] | how much it may accept before it next hears of the room on disks and in memory |
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
 //! | [`hushes`] | the ration of hushes for guests that may only read |
 //! | [`requests`] | (no state) how a turn begins |
@@ -30,6 +31,7 @@
 mod abandoned;
 mod collected;
 mod commit;
+mod credit;
 mod crowds;
 mod eviction;
 mod expiry;
@@ -69,6 +71,7 @@ use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};
 use abandoned::AbandonedRequests;
+use credit::RoomCredit;
 use eviction::Eviction;
 use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
@@ -105,6 +108,7 @@ pub(crate) struct Hub {
     seats: Seats,
     holds: Holds,
     resting: Rations,
+    credit: RoomCredit,
     overdraft: Overdraft,
     tick: Tick,
     epochs: Epochs,
@@ -142,6 +146,7 @@ impl Hub {
             seats: Seats::new(cx, view, cell.into()),
             holds: Holds::default(),
             resting: Rations::default(),
+            credit: RoomCredit::default(),
             overdraft: Overdraft::default(),
             tick: Tick::new(view.cells[usize::from(cell)].members.len()),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
@@ -335,7 +340,7 @@ impl Hub {
     pub fn tick(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
         self.fetch_queue.serve(cx, log, &mut self.epochs, &mut self.table.flow_control);
         // Before any acknowledgement, which may confirm a refusal.
-        self.follow_memory(cx, log);
+        let room = self.follow_room(cx, log);
         let answered = self.roll_calls.answered_by_all();
         let acknowledged =
             self.epochs.acknowledge(cx, log.watermark(), answered, |cx, member_index, records| {
@@ -379,23 +384,8 @@ impl Hub {
             .min(admissions)
             .min(supplies)
             .min(self.turns.next_extension_due())
-            .min(eviction)
+            .min(eviction.min(room))
             .min(epochs)
-    }
-
-    /// A home says whether it is full once it has loaded its shard, and so before it closes the view's first epoch.
-    fn follow_memory(&mut self, cx: &mut Context, log: &Log) {
-        let ration = log.ration(cx.now);
-        self.epochs.brake = ration.and_then(|ration| log.brake(cx, ration));
-        if std::mem::replace(&mut self.sessions.ration, ration) != ration {
-            self.sessions.tell_all(cx, &ToMember::Ration(ration));
-        }
-        if log.watermark() >= self.first_epoch || log.memory().is_full() {
-            self.sessions.tell_memory(cx, log.memory());
-            self.review_overdraft(cx);
-        } else if self.sessions.memory().is_none() && self.epochs.open() == self.first_epoch {
-            self.epochs.want();
-        }
     }
 
     /// Moves wait queues and turns along until nothing more can happen in this poll.

@@ -1,4 +1,4 @@
-//! What waits for room in an epoch. It is all tried again, oldest first, whenever the epochs have moved on.
+//! What waits for room in an epoch, or for credit. It is all tried again, oldest first, whenever the epochs have moved on.
 //!
 //! Invariant: what a member says of its cached objects takes effect in the order in which it said it. So once
 //! one of its records waits, its later records and returns wait behind it.
@@ -47,6 +47,11 @@ impl Postponed {
             self.member_indexes.clear();
         }
         !self.due.is_empty()
+    }
+
+    /// Something else than the epochs may have made room.
+    pub fn note_change(&mut self) {
+        self.tried_at = Default::default();
     }
 
     pub fn next_due(&mut self) -> Option<PostponedStep> {

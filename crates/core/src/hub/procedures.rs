@@ -14,6 +14,7 @@ use super::Hub;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::{Call, HostedRun, MAX_HELD_BYTES, MAX_MOVED_BYTES, Mode, ProcedureId, RunId};
+use crate::types::memory::Memory;
 use crate::types::messages::{CallOffer, ToMember};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -123,11 +124,7 @@ impl Hub {
             self.procedures.expired.get(&member_index).filter(|_| !cx.planted(Bug::HostExpiredCall));
         offer.deadline.zip(expired).is_none_or(|(deadline, &expired)| deadline > expired)
             && self.sessions.result_bytes(member_index) < cx.settings.limits.result_bytes()
-            && self.sessions.memory().is_some_and(|memory| !memory.is_full())
-            && self
-                .sessions
-                .ration
-                .is_none_or(|it| it.window_bytes as usize >= cx.settings.limits.packet_bytes())
+            && self.sessions.memory().is_some_and(Memory::takes_anything)
     }
 
     /// A thread has come to a hosted run. Returns whether it may start.

@@ -11,7 +11,7 @@ use crate::types::client::Hushing;
 use crate::types::client::TxnId;
 use crate::types::feed::Prefixes;
 use crate::types::line::Rights;
-use crate::types::memory::{DiskRation, Memory};
+use crate::types::memory::Memory;
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
 use crate::types::seats::{Tenancy, Tenant};
 use crate::types::settings::Timing;
@@ -38,7 +38,6 @@ pub(super) struct SessionTable {
     watched: Vec<MemberIndex>,
     /// `None` until the homes have been heard in this view. Members meanwhile go by what they were last told.
     memory: Option<Memory>,
-    pub ration: Option<DiskRation>,
     /// A round trip of up to this is put down to the load, and not to the link.
     excused: Duration,
     /// One that needs longer deadlines is slow, whatever the cause.
@@ -124,7 +123,6 @@ impl SessionTable {
             standstill: None,
             watched: Vec::new(),
             memory: cx.settings.memory_limit.is_none().then(Memory::default),
-            ration: None,
             excused: Duration::ZERO,
             most_excused: longest_plain_lag(&cx.settings.timing),
         }
@@ -228,9 +226,6 @@ impl SessionTable {
         cx.send_now(member.id, ToMember::Attached { attempt, accepted, durable, watched: Box::new(watched) });
         if let Some(memory) = memory {
             cx.send_now(member.id, ToMember::Memory(memory));
-        }
-        if self.ration.is_some() {
-            cx.send_now(self.id(member_index), ToMember::Ration(self.ration));
         }
         if let Some((asker, until)) = self.standstill.filter(|_| self.stands_still(cx.now)) {
             let millis = (until - cx.now).as_millis() as u32;

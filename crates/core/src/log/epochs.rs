@@ -27,18 +27,6 @@ use std::time::Duration;
 
 /// What a write costs beyond its value, roughly.
 const WRITE_BYTES: usize = 16;
-/// While a checkpoint is awaited, one epoch in so many takes heavy records all the same, in case it cannot make room.
-const BRAKED_EPOCHS: u64 = 64;
-
-/// Where the disks are short, only one epoch with heavy records is under way at a time. So their news is never far behind.
-#[derive(Clone, Copy)]
-pub(crate) struct Brake {
-    pub light_bytes: usize,
-    /// Such an epoch takes them until it has this many bytes.
-    pub epoch_bytes: usize,
-    /// A disk is full, and the log is being trimmed.
-    pub awaits_checkpoint: bool,
-}
 
 pub(crate) struct Epochs {
     view: Arc<View>,
@@ -58,11 +46,6 @@ pub(crate) struct Epochs {
     own_bytes: usize,
     /// The last epoch that took a large record.
     last_large: Epoch,
-    pub brake: Option<Brake>,
-    /// The last epoch that took a heavy record under that.
-    last_braked: Epoch,
-    /// None before this one does: it is the own epoch for which a large record waits, and smaller ones might always come first.
-    next_braked: Epoch,
     watermark: Epoch,
     /// This hub's roll calls in the open epoch.
     calls: u64,
@@ -99,9 +82,6 @@ impl Epochs {
             full_bytes: epoch_allowance(&view).min(cx.settings.limits.window_bytes / 8),
             own_bytes: cx.settings.limits.window_bytes / 2,
             last_large: Epoch(0),
-            brake: None,
-            last_braked: Epoch(0),
-            next_braked: Epoch(0),
             watermark: Epoch(0),
             view,
             cell,
@@ -140,36 +120,20 @@ impl Epochs {
         self.bytes >= self.full_bytes
     }
 
-    /// Whether the open epoch has room for these writes and notes. If not, it makes sure that a later one will.
-    pub fn make_room(&mut self, writes: &[(ObjectId, Value)], notes: &[u8]) -> bool {
+    /// What a record takes in an epoch.
+    pub fn bytes_of(&self, writes: &[(ObjectId, Value)], notes: &[u8]) -> usize {
         let written = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
-        let bytes = notes.len() + (written << u8::from(self.view.feed.policy.keeps_patches));
-        let is_heavy = |brake: &Brake| bytes - writes.len() * WRITE_BYTES > brake.light_bytes;
-        let Some(brake) = self.brake.filter(is_heavy) else { return self.make_room_for(bytes) };
-        if self.watermark < self.last_braked && self.last_braked < self.open {
-            return false;
-        }
-        self.wanted = true;
-        let is_its_turn = match self.last_braked == self.open {
-            true => self.bytes < brake.epoch_bytes,
-            false => !brake.awaits_checkpoint || self.open.0 >= self.last_braked.0 + BRAKED_EPOCHS,
-        };
-        if !is_its_turn || self.open < self.next_braked {
-            return false;
-        }
-        let has_room = self.make_room_for(bytes);
-        if has_room {
-            self.last_braked = self.open;
-        } else if bytes > self.full_bytes {
-            let cells = self.view.cells.len() as u64;
-            self.next_braked =
-                Epoch(self.open.0 + (u64::from(self.cell) + cells - self.open.0 % cells) % cells);
-        }
-        has_room
+        notes.len() + (written << u8::from(self.view.feed.policy.keeps_patches))
     }
 
-    fn make_room_for(&mut self, bytes: usize) -> bool {
-        if bytes <= self.full_bytes {
+    /// Whether a record of so many bytes goes only in an own epoch.
+    pub fn is_large(&self, bytes: usize) -> bool {
+        bytes > self.full_bytes
+    }
+
+    /// Whether the open epoch has room for a record of so many bytes. If not, it makes sure that a later one will.
+    pub fn make_room(&mut self, bytes: usize) -> bool {
+        if !self.is_large(bytes) {
             return !self.is_full();
         }
         if self.watermark < self.last_large && self.last_large < self.open {

@@ -41,13 +41,12 @@ mod store;
 mod writer;
 
 pub use code::prepare_coding;
-use epochs::Brake;
 pub(crate) use epochs::Epochs;
+pub(crate) use space::Room;
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
-use crate::types::memory::{DiskRation, Memory};
 use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
@@ -314,34 +313,16 @@ impl Log {
         cluster.answering.saturating_sub(cluster.needy).into()
     }
 
-    /// On a hub: how full the homes are, or the disks.
-    pub fn memory(&self) -> Memory {
-        let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return Memory::default() };
-        let cluster = writer.fanout.cluster();
-        let disks =
-            Memory { level: cluster.fullness_of_disks(roles.view.members.len()), ..Memory::default() };
-        cluster.memory.and(disks).news()
-    }
-
-    /// On a hub: what each member may write, if the disks are short.
-    pub fn ration(&self, now: Time) -> Option<DiskRation> {
-        let (view, writer) = (&self.roles.as_ref()?.view, self.writer()?);
-        let cluster = writer.fanout.cluster();
-        let ration = cluster.ration(view)?;
-        let may_pass =
-            now < writer.expects_members_until && cluster.at_best(view.members.len()).ration(view).is_none();
-        Some(if may_pass { DiskRation { record_bytes: u32::MAX, ..ration } } else { ration })
-    }
-
-    /// On a hub. It also holds where the members that have room are a majority only because they have missed epochs.
-    pub fn brake(&self, cx: &Context, ration: DiskRation) -> Option<Brake> {
-        let (view, writer) = (&self.roles.as_ref()?.view, self.writer()?);
-        let each = (ration.window_bytes as usize).max(cx.settings.limits.least_ration());
-        Some(Brake {
-            light_bytes: cx.settings.limits.light_bytes(),
-            epoch_bytes: each.saturating_mul(view.members.len()) / view.cells.len(),
-            awaits_checkpoint: writer.bloated && writer.fanout.cluster().shortage?.full > 0,
-        })
+    /// On a hub: how full the homes and the disks are.
+    pub fn room(&self, cx: &Context) -> Room {
+        let (roles, writer) = self.roles.as_ref().zip(self.writer()).expect("a hub has a writer");
+        Room::new(
+            cx,
+            &roles.view,
+            writer.fanout.cluster(),
+            cx.now < writer.expects_members_until,
+            writer.bloated,
+        )
     }
 
     /// On a hub: until when it is open whether the disks are full, since members with room may be about to say hello.

@@ -2,14 +2,14 @@
 //!
 //! Each member tells its hub how much it has. As that runs out, the log is kept shorter, then writes that add data are
 //! refused, and at last all but those that remove some. Only the first heeds a minority: that must not stop the cluster.
-//! A [`DiskRation`] keeps what is written before a refusal begins within the room that is left.
+//! A hub's credit (`hub/credit.rs`) keeps what is written before a refusal begins within the room that is left.
 
 use super::store::FragmentStore;
 use crate::context::Context;
 use crate::types::Time;
 use crate::types::client::MAX_RECORD_BYTES;
 use crate::types::disk::ALIGN;
-use crate::types::memory::{DiskRation, Fullness};
+use crate::types::memory::{Fullness, Memory};
 use crate::types::messages::{CellState, Shortage, ToFanout};
 use crate::types::view::View;
 use std::time::Duration;
@@ -20,10 +20,74 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const LOG_GROWTH: f64 = 3.0;
 /// And how short it is kept at best. Checkpoints then write several times as much as transactions do.
 const LEAST_LOG_GROWTH: f64 = 1.25;
-/// All members' budgets together take only so small a part of the room, since the tables' growth shows only some epochs later.
+/// All hubs' windows together take only so small a part of the room, and of a home's reserve. Each has three lanes.
 const WINDOWS_IN_ROOM: u64 = 32;
-/// Where the room is enough for so many usual budgets, there is no ration.
+const WINDOWS_IN_RESERVE: u64 = 8;
+/// Where the room is enough for so many of the members' budgets, credit has no limit.
 const AMPLE_WINDOWS: u64 = 8;
+
+/// What a hub knows of the cluster's room.
+pub(crate) struct Room {
+    /// Disks that are full only until a checkpoint has passed do not show in it.
+    pub memory: Memory,
+    pub disks_are_full: bool,
+    /// Whether the log is over its budget, and the checkpoint may need all the room that is left.
+    pub is_for_checkpoint: bool,
+    /// The hub's windows: what it may write, and add to the data, beyond this news. And the former, if there were no news.
+    pub on_disks: usize,
+    pub in_memory: usize,
+    pub on_unknown_disks: usize,
+}
+
+impl Room {
+    /// `expects_members` if some with room may be about to say hello.
+    pub(super) fn new(
+        cx: &Context,
+        view: &View,
+        cluster: CellState,
+        expects_members: bool,
+        is_bloated: bool,
+    ) -> Room {
+        let (members, cells) = (view.members.len(), view.cells.len() as u64);
+        let of_hub = |on_each_disk: u64| on_each_disk.saturating_mul(view.k as u64) / cells;
+        // Slowing down is harmless, so the least room decides that. Refusing is not.
+        let cramped = |state: CellState| state.shortage.filter(|it| state.are_needed(it.cramped, members));
+        let beyond_doubt = cramped(if expects_members { cluster.at_best(members) } else { cluster });
+        // A third is left for a checkpoint's slice, and one for other records.
+        let largest = beyond_doubt.map(|it| of_hub(bytes_in(it.most_free)) / 3);
+        let level = cluster.fullness_of_disks(members);
+        let disks_are_full = level == Fullness::DisksFull;
+        let is_outgrown = cluster.shortage.is_some_and(|it| cluster.are_needed(it.outgrown, members));
+        let level = match disks_are_full {
+            true if is_outgrown => Fullness::OverReserve,
+            true => Fullness::Roomy,
+            false => level,
+        };
+        let reserves = cx
+            .settings
+            .memory_limit
+            .map(|_| cx.settings.memory_reserve.saturating_mul(view.shards.len() as u64));
+        let window = |bytes: Option<u64>| bytes.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX);
+        Room {
+            memory: Memory {
+                largest_record: largest.filter(|&it| it < MAX_RECORD_BYTES as u64).map(rounded),
+                ..cluster.memory.and(Memory { level, ..Memory::default() }).news()
+            },
+            disks_are_full,
+            is_for_checkpoint: is_bloated && is_outgrown,
+            on_disks: window(cramped(cluster).map(|it| of_hub(bytes_in(it.least_free)) / WINDOWS_IN_ROOM)),
+            in_memory: window(reserves.map(|bytes| bytes / cells / WINDOWS_IN_RESERVE)),
+            on_unknown_disks: window(Some(of_hub(cx.settings.limits.segment_bytes))),
+        }
+    }
+}
+
+/// To three bits, since each change is told to every member.
+fn rounded(bytes: u64) -> u32 {
+    let bytes = bytes.max(ALIGN as u64);
+    let unimportant = bytes.ilog2() - 2;
+    (bytes >> unimportant << unimportant) as u32
+}
 
 /// A member's side. It begins afresh with each greeting.
 #[derive(Default)]
@@ -57,7 +121,7 @@ impl Meter {
         // Otherwise up to half of each segment may go unused, and the hub would reckon with room that no record can have.
         store.set_packing(self.is_short);
         if self.is_short {
-            store.make_room_for_keeper(cx);
+            store.release_room(cx, free);
         }
         self.told.is_none_or(|told| told.abs_diff(free) > told / 16).then(|| {
             self.told = Some(free);
@@ -69,46 +133,70 @@ impl Meter {
 /// What one member needs.
 #[derive(Clone, Copy)]
 pub(super) struct Needs {
-    /// Of all the tables.
+    /// Of all the tables, in this view's code.
     share: f64,
+    /// By how much its log would grow if all were coded so. While members are down, k is lower than it was for older epochs.
+    debt: f64,
     segment: f64,
     is_in_store: bool,
 }
 
 impl Needs {
-    pub fn new(cx: &Context, table_bytes: u64, k: usize) -> Needs {
+    /// No epoch that the log needs has a greater k than `stored_k`.
+    pub fn new(cx: &Context, table_bytes: u64, k: usize, stored_k: usize) -> Needs {
+        let share = |k: usize| table_bytes as f64 / k as f64;
         Needs {
-            share: table_bytes as f64 / k as f64,
+            share: share(k),
+            debt: share(k) - share(stored_k.max(k)),
             segment: cx.settings.limits.segment_bytes as f64,
             is_in_store: cx.quorum_is_in_stores,
         }
     }
 
-    /// How large its log may grow.
+    /// How large its log may grow. It has no bound where to trim it would take more room than there is.
     pub fn budget(self, shortage: Option<Shortage>) -> f64 {
-        let fitting =
-            shortage.map_or(f64::MAX, |it| bytes_in(it.least_capacity) as f64 - 4.0 * self.reserve());
+        let capacity = shortage.map_or(f64::MAX, |it| bytes_in(it.least_capacity) as f64);
         let least = self.log_of(LEAST_LOG_GROWTH);
+        if self.debt > 0.0 && capacity < least + self.reserve() {
+            return f64::MAX;
+        }
         // Members share a store's segments, so each needs no spare ones. Whatever the log grows by is written as zeros first.
         let most =
             if self.is_in_store { least.max(LOG_GROWTH * self.share) } else { self.log_of(LOG_GROWTH) };
-        fitting.clamp(least, most)
+        (capacity - 4.0 * self.reserve() - self.debt).clamp(least - self.debt, most)
+    }
+
+    /// How many bytes a checkpoint must log for each that transactions write, to pass all the data before half of the room is gone.
+    pub fn pace(self, shortage: Option<Shortage>) -> f64 {
+        let room = |it: Shortage| (bytes_in(it.least_free) as f64 - self.reserve()).max(1.0);
+        shortage.map_or(0.0, |it| 2.0 * self.share / room(it))
+    }
+
+    /// The most that checkpoints should add to one epoch on each disk. A later slice can take only all of that epoch, or none.
+    pub fn largest_step(self, shortage: Option<Shortage>) -> Option<usize> {
+        shortage.map(|_| self.reserve() as usize / 4)
     }
 
     /// For a member that can store `free` bytes more, beside a `log` of so many.
     pub fn shortage(self, free: u64, log: u64, is_cramped: bool) -> Option<Shortage> {
         let capacity = free.saturating_add(log);
-        let is_full = (free as f64) < self.reserve();
-        let is_tight = is_full || (capacity as f64) < self.log_of(LEAST_LOG_GROWTH) + 2.0 * self.reserve();
+        // All the data is in the log, so it takes no more than that as it is stored.
+        let stored = Needs { share: (log as f64).clamp(self.share - self.debt, self.share), ..self };
+        let (is_full, is_outgrown) = ((free as f64) < stored.reserve(), stored.outgrows(capacity as f64));
         let pages = |bytes: u64| u32::try_from(bytes / ALIGN as u64).unwrap_or(u32::MAX);
         (is_cramped || (free as f64) < self.log_of(LOG_GROWTH) + 4.0 * self.reserve()).then(|| Shortage {
             cramped: is_cramped.into(),
             most_free: if is_cramped { pages(free) } else { 0 },
             least_free: pages(free),
             least_capacity: pages(capacity),
-            tight: is_tight.into(),
+            outgrown: is_outgrown.into(),
             full: is_full.into(),
+            tight: (is_full || is_outgrown).into(),
         })
+    }
+
+    fn outgrows(self, capacity: f64) -> bool {
+        capacity < self.log_of(LEAST_LOG_GROWTH) + 2.0 * self.reserve()
     }
 
     fn log_of(self, growth: f64) -> f64 {
@@ -128,6 +216,7 @@ impl Shortage {
             least_capacity: self.least_capacity.min(other.least_capacity),
             cramped: self.cramped.saturating_add(other.cramped),
             most_free: self.most_free.max(other.most_free),
+            outgrown: self.outgrown.saturating_add(other.outgrown),
             tight: self.tight.saturating_add(other.tight),
             full: self.full.saturating_add(other.full),
         }
@@ -143,27 +232,6 @@ impl CellState {
             Some(Shortage { tight, .. }) if are_needed(tight) => Fullness::OverReserve,
             _ => Fullness::Roomy,
         }
-    }
-
-    /// `None` while a majority has room for whatever may be on its way. Slowing down is harmless, so the least room
-    /// decides that. Refusing is not.
-    pub(super) fn ration(self, view: &View) -> Option<DiskRation> {
-        let members = view.members.len();
-        let shortage = self.shortage.filter(|it| self.are_needed(it.cramped, members))?;
-        let part = |pages, parts| {
-            let bytes = part_of_each(bytes_in(pages), members, view.k) / parts;
-            let bytes = u32::try_from(bytes).unwrap_or(u32::MAX).max(1);
-            // Rounded, since each change is told to every member.
-            let unimportant = bytes.ilog2().saturating_sub(2);
-            bytes >> unimportant << unimportant
-        };
-        Some(DiskRation {
-            window_bytes: part(shortage.least_free, WINDOWS_IN_ROOM),
-            // One from each member must fit, and leave half for a checkpoint. Two or three may have all: their disks are
-            // often small, and so few seldom send their largest at once.
-            record_bytes: part(shortage.most_free, if matches!(members, 2 | 3) { 1 } else { 2 })
-                .max(ALIGN as u32),
-        })
     }
 
     /// As it would be if all the other `members` answered, and had room.
@@ -185,7 +253,7 @@ pub(super) fn is_short(cx: &Context, free: u64, log: u64) -> bool {
     free / 2 < log + 8 * cx.settings.limits.segment_bytes
 }
 
-/// Whether a disk with so much room calls for a [`DiskRation`].
+/// Whether a disk with so much room calls for a limit to the hubs' credit.
 pub(super) fn is_cramped(cx: &Context, free: u64, members: usize, k: usize) -> bool {
     let window = cx.settings.limits.window_bytes as u64;
     part_of_each(free, members, k) < (AMPLE_WINDOWS * window).max(2 * MAX_RECORD_BYTES as u64)

@@ -100,6 +100,7 @@ impl LogWriter {
         self.first_epoch = recovery_point.first_epoch;
         self.expects_members_until = cx.now + cx.settings.timing.suspect_after / 2;
         self.fanout.go_live(recovery_point.progress());
+        self.fanout.note_earlier_codes(&recovery_point.history);
         if let Some(roster) = recovery_point.history.rosters.last() {
             self.home.trim.wanted_start = roster.last.next();
         }
@@ -255,8 +256,8 @@ impl LogWriter {
                 if cx.quorum_is_in_stores && shortage.is_some_and(|it| it.tight > 0) {
                     self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
                 }
-                let is_bloated =
-                    |log_bytes| checkpoint::is_bloated(cx, view, log_bytes, table_bytes, shortage);
+                let needs = self.fanout.needs(cx, table_bytes);
+                let is_bloated = |log_bytes| checkpoint::is_bloated(log_bytes, needs, shortage);
                 self.bloated = is_bloated(log_bytes)
                     || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
                 self.fanout.ask_for_trim(cx, if self.bloated { self.home.trim.target } else { Epoch(0) });
@@ -337,6 +338,6 @@ impl LogWriter {
             has_garbage |= census.has_garbage();
         }
         let level = Fullness::of(bytes, ended, limit, cx.settings.memory_reserve);
-        self.fanout.set_memory(cx, Memory { level, has_ended: ended > 0, has_garbage });
+        self.fanout.set_memory(cx, Memory { level, has_ended: ended > 0, has_garbage, largest_record: None });
     }
 }

@@ -90,7 +90,6 @@ impl LocalMember {
             self.suspended.ring_all_alarms();
         }
         (self.cached, self.tick_by, self.is_overdrawn) = (Cache::default(), Time(0), false);
-        self.budget.note_new_session();
         self.asking.release_all();
         self.drop_standstill();
         self.grants.clear();

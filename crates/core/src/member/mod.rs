@@ -218,7 +218,6 @@ impl LocalMember {
             ToMember::Durable(durable) => {
                 self.acknowledged_at = Some(cx.now);
                 self.lease.note_progress();
-                self.budget.drop_old_ration();
                 self.acknowledge(cx, &durable);
             }
             ToMember::Tick { next_us } => {
@@ -262,7 +261,6 @@ impl LocalMember {
             ToMember::Expired { grant, before, writes } => self.take_expiries(cx, grant, before, &writes),
             ToMember::Hush { what, asker, millis } => self.hushes.hear(cx, what, asker, millis),
             ToMember::Memory(memory) => self.memory = memory,
-            ToMember::Ration(ration) => self.budget.set_ration(ration),
             ToMember::Overdrawn(is_overdrawn) => self.is_overdrawn = is_overdrawn,
             ToMember::Crowd(object) => self.crowds.hear_of(object),
             ToMember::Overdue(id) => self.end_overdue(cx, id),

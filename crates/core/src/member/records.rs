@@ -10,7 +10,7 @@ use crate::admission::BudgetVerdict;
 use crate::context::Context;
 use crate::types::client::{Call, Failure, MAX_OBJECT_BYTES, MAX_RECORD_BYTES, TxnId};
 use crate::types::feed::{has_messages, with_messages};
-use crate::types::memory::AddedBytes;
+use crate::types::memory::{AddedBytes, Fullness};
 use crate::types::messages::{AcceptedRecords, GrantId, Report, ToHub};
 use crate::types::prefetch::READ_AHEAD;
 use crate::types::{Effect, ObjectId, Rare, Value};
@@ -40,8 +40,7 @@ impl LocalMember {
         let excuse = txn.run.as_ref().map(|run| run.excuse).unwrap_or_default();
         let growth = || bytes as isize - replaced.clone().sum::<usize>() as isize;
         if self.is_overdrawn && AddedBytes::of(sizes).exceeds(0)
-            || self.memory.is_full() && self.memory.refuses(bytes, growth(), excuse)
-            || self.budget.exceeds_ration(bytes) && excuse.only_logs(growth())
+            || !self.memory.takes_anything() && self.memory.refuses(bytes, growth(), excuse)
         {
             return match confirms {
                 true => self.confirm(cx, id, None),
@@ -85,7 +84,7 @@ impl LocalMember {
         self.end_standstill(cx, id);
         self.threads.release(id);
         let txn = &mut self.txns[id];
-        let record = self.session.record(Some(id), writes, notes, false);
+        let record = self.session.record(Some(id), writes, notes, false, self.memory);
         txn.record = Some(record.number);
         let uses_token = txn.uses_token();
         txn.note_token_gone();
@@ -116,7 +115,7 @@ impl LocalMember {
         let notes = notes.map(|it| if has_messages(&writes) { with_messages(&it, &mut writes) } else { it });
         self.note_early_writes(id, writes.len());
         let txn = &mut self.txns[id];
-        let record = self.session.record(Some(id), writes, notes.unwrap_or_default(), true);
+        let record = self.session.record(Some(id), writes, notes.unwrap_or_default(), true, self.memory);
         if matches!(txn.hold(), Hold::Cached(_)) {
             self.cached.write(&record.writes);
         }
@@ -167,11 +166,10 @@ impl LocalMember {
                 self.finish(cx, id, Ok(()));
             } else if txn
                 .refused_bytes()
-                .is_some_and(|bytes| !self.memory.is_full() && !self.budget.exceeds_ration(bytes))
+                .is_some_and(|bytes| self.memory.verdict_on(|| bytes) == Fullness::Roomy)
             {
                 self.proceed(cx, id);
             } else {
-                self.budget.note_durable(id);
                 txn.resume_confirmed(cx);
                 self.txns.note_handed(id);
             }

@@ -6,12 +6,14 @@
 //! Invariant: no record is made until those of earlier sessions are settled. So all unsettled records are of
 //! one view, and the list of accepted records that the log holds for this member is never overwritten while it is needed.
 
+use super::hold::bytes_of;
 use super::shelf::Shelf;
 use super::txn::Txn;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::TxnId;
 use crate::types::feed::Prefixes;
+use crate::types::memory::Memory;
 use crate::types::messages::{AcceptedRecords, Record, ToHub};
 use crate::types::seats::{Tenancy, Tenant};
 use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
@@ -161,6 +163,7 @@ impl Session {
         writes: Vec<(ObjectId, Value)>,
         notes: Value,
         confirms: bool,
+        memory: Memory,
     ) -> Record {
         assert!(self.stage == SessionStage::Serving, "earlier records are settled before another is made");
         self.last_record += 1;
@@ -171,6 +174,7 @@ impl Session {
         Record {
             number: self.last_record,
             settled_below,
+            judged_by: memory.verdict_on(|| bytes_of(&writes)),
             writes,
             notes,
             confirms,
@@ -230,7 +234,7 @@ impl Session {
     /// test is an empty record, which waits for nothing but the log.
     pub fn test_cluster(&mut self, cx: &mut Context) {
         if self.stage == SessionStage::Serving {
-            let record = self.record(None, Vec::new(), Value::ABSENT, false);
+            let record = self.record(None, Vec::new(), Value::ABSENT, false, Memory::default());
             self.send(cx, true, ToHub::Test(Box::new(record)));
         }
     }

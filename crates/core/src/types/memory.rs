@@ -85,7 +85,7 @@ pub(crate) enum Fullness {
     OverReserve,
     /// Over the limit and two reserves.
     OverCeiling,
-    /// Most disks have no room even to overwrite. Before that, they count as [`Fullness::OverReserve`].
+    /// Most disks have no room even to overwrite, and no checkpoint has made any. Before that, they count as [`Fullness::OverReserve`].
     DisksFull,
 }
 
@@ -96,6 +96,8 @@ pub struct Memory {
     pub(crate) has_ended: bool,
     /// Whether some parts have ended. Any home may hold them.
     pub(crate) has_garbage: bool,
+    /// Where the disks are short, a larger record is refused, unless it removes something. Only members are told it.
+    pub(crate) largest_record: Option<u32>,
 }
 
 impl Fullness {
@@ -117,6 +119,7 @@ impl Memory {
             level: self.level.max(other.level),
             has_ended: self.has_ended || other.has_ended,
             has_garbage: self.has_garbage || other.has_garbage,
+            largest_record: None,
         }
     }
 
@@ -135,10 +138,25 @@ impl Memory {
         self.level >= Fullness::OverCeiling
     }
 
+    pub(crate) fn takes_anything(self) -> bool {
+        !self.is_full() && self.largest_record.is_none()
+    }
+
+    /// The level that holds for a record of so many `bytes`. A higher one refuses more.
+    #[inline]
+    pub(crate) fn verdict_on(self, bytes: impl FnOnce() -> usize) -> Fullness {
+        match self.largest_record {
+            Some(largest) if bytes() > largest as usize => Fullness::DisksFull,
+            _ if self.is_at_ceiling() => self.level,
+            _ if self.is_full() => Fullness::OverLimit,
+            _ => Fullness::Roomy,
+        }
+    }
+
     /// Whether a record of so many `bytes` is refused, which adds so many to the data.
     pub(crate) fn refuses(self, bytes: usize, growth: isize, excuse: Excuse) -> bool {
         self.is_full() && !excuse.covers(growth, self)
-            || self.level == Fullness::DisksFull && bytes > 0 && excuse.only_logs(growth)
+            || self.verdict_on(|| bytes) == Fullness::DisksFull && bytes > 0 && excuse.only_logs(growth)
     }
 
     /// Whether objects that have ended take room that is needed.
@@ -152,16 +170,6 @@ impl Memory {
     }
 }
 
-/// What each member may write, where the disks could not take all that the usual budgets allow. The disks' news comes
-/// with the acknowledgement, so they must have room for whatever all can send before that.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct DiskRation {
-    /// In place of [`Limits::window_bytes`](super::settings::Limits::window_bytes), for the budget.
-    pub window_bytes: u32,
-    /// A larger record is refused, unless it removes something.
-    pub record_bytes: u32,
-}
-
 /// What a run's next record may add to a cluster that is full.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Excuse {
@@ -173,7 +181,7 @@ pub struct Excuse {
 
 impl Excuse {
     /// Whether the record takes disk space, and gives none back.
-    pub(crate) fn only_logs(self, growth: isize) -> bool {
+    fn only_logs(self, growth: isize) -> bool {
         growth >= 0 && !self.removes
     }
 

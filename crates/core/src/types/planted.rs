@@ -34,6 +34,8 @@ pub enum Bug {
     PaceByOwnShard,
     MeasureOwnDisk,
     NewSegmentAtEachStart,
+    /// A hub takes a record whatever its member had heard of the room.
+    TrustOldNewsOfRoom,
     // Views
     ServeWithoutMajority,
     HideLoad,

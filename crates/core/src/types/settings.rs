@@ -329,11 +329,11 @@ impl Limits {
 
     /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
     pub fn light_bytes(&self) -> usize {
-        Limits::light_bytes_in(self.window_bytes)
+        self.window_bytes / 4096
     }
 
-    /// However short the disks, a member may have so much on its way. Deletions must not go one at a time.
-    pub(crate) fn least_ration(&self) -> usize {
+    /// However short the disks, a hub may accept so much beyond their news. Deletions must not go one at a time.
+    pub(crate) fn least_credit(&self) -> usize {
         self.segment_bytes.div_ceil(32) as usize
     }
 
@@ -346,10 +346,6 @@ impl Limits {
     /// About where a part of a shard's table splits.
     pub(crate) fn part_bytes(&self) -> usize {
         self.segment_bytes.div_ceil(2) as usize
-    }
-
-    pub(crate) fn light_bytes_in(window_bytes: usize) -> usize {
-        window_bytes / 4096
     }
 
     /// How many records that it has not accepted a hub remembers for one guest.

@@ -154,7 +154,7 @@ fn writes_that_are_under_way_together_stop_at_the_ceiling_of_memory() {
         transaction.run_async(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, vec![1; 1 << 19])))
     };
     let mib = 12 * Vec::from_iter((0..5).map(write)).into_iter().flat_map(|write| write.wait()).count();
-    expect_failure(1228, "it took", || assert!(mib <= CEILING_MIB, "it took {mib} MiB"));
+    assert!(mib <= CEILING_MIB, "it took {mib} MiB");
 }
 
 #[test]

@@ -65,6 +65,7 @@ impl<B: Body> World<B> {
         settings.prefers_roles = self.setup.prefer_roles.contains(&id);
         let key = self.setup.key_of.map(|key_of| NodeKey(key_of(id)));
         let store = self.store_of(id);
+        let gauge = self.gauge_of(id);
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {
@@ -77,7 +78,7 @@ impl<B: Body> World<B> {
         } else {
             let mut node =
                 Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount(), store });
-            node.measure_free_space_with(machine.disk.gauge(), None);
+            node.measure_free_space_with(gauge, None);
             if let Some(key) = key {
                 node.sign_with(Box::new(key));
             }
@@ -287,6 +288,7 @@ impl<B: Body> World<B> {
     pub fn set_disk_capacity(&mut self, id: NodeId, bytes: Option<u64>) {
         self.note(id, format_args!("!! disk capacity: {bytes:?}"));
         self.machine_mut(id).disk.set_capacity(bytes);
+        self.set_store_capacity(id, bytes);
     }
 }
 

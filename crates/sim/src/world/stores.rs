@@ -2,7 +2,7 @@
 
 use super::disk::Disk;
 use super::{Body, DiskTrouble, Event, Files, World};
-use harbor_core::disk::{File, Op, OpResult, StoreContents, StoreFile, StoreId, YES};
+use harbor_core::disk::{File, Gauge, Op, OpResult, StoreContents, StoreFile, StoreId, YES};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, ViewId};
 use std::collections::BTreeMap;
@@ -41,6 +41,24 @@ impl<B: Body> World<B> {
     pub fn sharers(&self, id: NodeId) -> Vec<NodeId> {
         let store = self.store_of(id);
         self.nodes().into_iter().filter(|&other| store.is_some() && self.store_of(other) == store).collect()
+    }
+
+    /// Each of the store's members has so many bytes of it. They have as many for their own files.
+    pub(super) fn set_store_capacity(&mut self, id: NodeId, each: Option<u64>) {
+        let sharers = self.sharers(id).len() as u64;
+        if sharers > 0 {
+            self.store_mut(id).disk.set_capacity(each.map(|bytes| bytes * sharers));
+        }
+    }
+
+    /// What it can still write, to its own files and to its part of its store.
+    pub(super) fn gauge_of(&mut self, id: NodeId) -> Gauge {
+        let (own, sharers) = (self.machine(id).disk.gauge(), self.sharers(id).len() as u64);
+        let store = (sharers > 0).then(|| self.store_mut(id).disk.gauge());
+        Box::new(move |_| {
+            let in_store = store.as_ref().map(|gauge| gauge(1)).filter(|&free| free < u64::MAX);
+            own(1).min(in_store.map_or(u64::MAX, |free| free / sharers))
+        })
     }
 
     /// From its next start on.

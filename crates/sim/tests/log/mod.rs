@@ -3,6 +3,7 @@
 mod branches;
 mod by_origin;
 mod bygone_views;
+mod credit;
 mod damage;
 #[allow(clippy::module_inception, reason = "the log itself, as apart from its recovery")]
 mod log;

@@ -3,6 +3,7 @@
 use super::*;
 use harbor_core::client::Failure;
 use harbor_core::line::Rights;
+use harbor_core::planted::Bug;
 use harbor_core::trouble::Trouble;
 use harbor_sim::{Outcome, ms};
 
@@ -210,8 +211,8 @@ fn disks_that_are_nearly_full_refuse_more_data_and_go_on_with_what_they_have() {
     }
 }
 
-fn nearly_full(members: usize) -> (Story, i64) {
-    let mut story = Story::with(Setup::new(members).with(|settings| settings.limits.segment_bytes = SEGMENT));
+fn nearly_full(setup: Setup) -> (Story, i64) {
+    let mut story = Story::with(setup.with(|settings| settings.limits.segment_bytes = SEGMENT));
     story.nodes().into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY)));
     let taken = (0..).take_while(|&n| write(&mut story, n, VALUE_BYTES)).count() as i64;
     (story, taken)
@@ -219,7 +220,7 @@ fn nearly_full(members: usize) -> (Story, i64) {
 
 #[test]
 fn a_burst_of_large_overwrites_fills_no_disk() {
-    let (mut story, taken) = nearly_full(3);
+    let (mut story, taken) = nearly_full(Setup::new(3));
     for _ in 0..10 {
         for (n, node) in (0..taken).zip(STAYERS.into_iter().cycle()) {
             story.submit(node, txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
@@ -229,8 +230,8 @@ fn a_burst_of_large_overwrites_fills_no_disk() {
 }
 
 /// Each of many guests writes one value, again and again.
-fn burst_from_guests(adds: bool) {
-    let (mut story, taken) = nearly_full(3);
+fn burst_from_guests(setup: Setup, adds: bool) {
+    let (mut story, taken) = nearly_full(setup);
     let first = if adds { taken } else { 0 };
     if adds {
         (0..10).for_each(|n| assert!(write(&mut story, n, 8)));
@@ -248,12 +249,25 @@ fn burst_from_guests(adds: bool) {
 
 #[test]
 fn bug_1741_overwrites_from_many_guests_fill_no_disk() {
-    burst_from_guests(false);
+    burst_from_guests(Setup::new(3), false);
 }
 
 #[test]
 fn new_values_from_many_guests_fill_no_disk() {
-    harbor_known_bugs::expect_failure(1975, "a disk has filled", || burst_from_guests(true));
+    burst_from_guests(Setup::new(3), true);
+}
+
+#[test]
+#[should_panic = "a disk has filled"]
+fn a_hub_that_trusts_old_news_of_room_lets_guests_fill_a_disk() {
+    burst_from_guests(Setup::new(3).with(|settings| settings.planted = Some(Bug::TrustOldNewsOfRoom)), true);
+}
+
+#[test]
+fn bursts_from_many_guests_fill_no_store() {
+    [false, true]
+        .into_iter()
+        .for_each(|adds| burst_from_guests(Setup { stores: true, ..Setup::new(3) }, adds));
 }
 
 #[test]
@@ -313,7 +327,7 @@ fn large_writes_get_their_turn_among_smaller_ones_in_cells_with_short_disks() {
 }
 
 #[test]
-fn bug_1990_what_a_slow_body_has_committed_early_takes_none_of_the_ration() {
+fn bug_1990_what_a_slow_body_has_committed_early_takes_none_of_the_credit() {
     let mut story = Story::new(3);
     STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(60 << 20)));
     story.run_for(ms(2000));
@@ -349,18 +363,25 @@ fn bug_1741_a_write_that_is_larger_than_the_room_is_refused_until_a_majority_has
 
 #[test]
 fn restarts_fill_no_disk_that_refuses_writes() {
-    harbor_known_bugs::expect_failure(1743, "a disk has filled", || {
-        for free in [SEGMENT / 4, SEGMENT * 3 / 4, SEGMENT * 3 / 2] {
-            let mut story = filled(Setup::new(3));
-            STAYERS.into_iter().for_each(|node| leave_free(&mut story, node, free));
-            for node in STAYERS {
-                story.kill(node);
-                story.run_for(ms(2000));
-                story.start(node);
-                expect_no_disk_to_fill(&mut story, ms(5000));
-            }
+    restart_with_little_room(false);
+}
+
+#[test]
+fn restarts_fill_no_store_that_refuses_writes() {
+    harbor_known_bugs::expect_failure(1743, "a disk has filled", || restart_with_little_room(true));
+}
+
+fn restart_with_little_room(stores: bool) {
+    for free in [SEGMENT / 4, SEGMENT * 3 / 4, SEGMENT * 3 / 2] {
+        let mut story = filled(Setup { stores, ..Setup::new(3) });
+        STAYERS.into_iter().for_each(|node| leave_free(&mut story, node, free));
+        for node in STAYERS {
+            story.kill(node);
+            story.run_for(ms(2000));
+            story.start(node);
+            expect_no_disk_to_fill(&mut story, ms(5000));
         }
-    });
+    }
 }
 
 #[test]

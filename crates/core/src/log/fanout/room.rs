@@ -6,10 +6,11 @@ use super::Fanout;
 use super::member_stream::MemberStream;
 use crate::context::Context;
 use crate::log::space::{Needs, is_cramped};
-use crate::types::NodeId;
 use crate::types::disk::FileSystemId;
 use crate::types::messages::{LogMessage, Shortage};
+use crate::types::recovery_point::History;
 use crate::types::view::View;
+use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
 
 pub(super) struct Rooms {
@@ -19,6 +20,8 @@ pub(super) struct Rooms {
     judged_by: u64,
     members: usize,
     k: usize,
+    /// Where the epochs of each earlier view with a greater k end, and that k.
+    earlier_codes: Vec<(Epoch, usize)>,
     file_systems: BTreeMap<NodeId, FileSystemId>,
     /// Whether the members have yet to be told those.
     has_news: bool,
@@ -31,6 +34,7 @@ impl Rooms {
             judged_by: 0,
             members: view.members.len(),
             k: view.k,
+            earlier_codes: Vec::new(),
             file_systems: BTreeMap::new(),
             has_news: false,
         }
@@ -40,13 +44,26 @@ impl Rooms {
         self.for_rewrite.is_some_and(|needed| stream.room_for_rewrite < needed)
     }
 
-    pub fn shortage_of(&self, cx: &Context, stream: &MemberStream) -> Option<Shortage> {
+    fn shortage_of(&self, cx: &Context, needs: Needs, stream: &MemberStream) -> Option<Shortage> {
         let (free, log) = stream.room.filter(|_| stream.is_answering())?;
-        Needs::new(cx, self.judged_by, self.k).shortage(free, log, is_cramped(cx, free, self.members, self.k))
+        needs.shortage(free, log, is_cramped(cx, free, self.members, self.k))
     }
 }
 
 impl Fanout {
+    /// What each member needs for tables of this size.
+    pub fn needs(&self, cx: &Context, table_bytes: u64) -> Needs {
+        let codes = self.rooms.earlier_codes.iter().filter(|&&(end, _)| end > self.log_start());
+        Needs::new(cx, table_bytes, self.rooms.k, codes.map(|&(_, k)| k).max().unwrap_or(0))
+    }
+
+    /// After a change of members all is due to be coded again.
+    pub fn note_earlier_codes(&mut self, history: &History) {
+        let spans = history.view_spans.windows(2).filter(|_| history.rosters.is_empty());
+        let spans = spans.filter(|pair| pair[0].k > self.rooms.k && pair[0].first < pair[1].first);
+        self.rooms.earlier_codes = spans.map(|pair| (pair[1].first, pair[0].k)).collect();
+    }
+
     /// `None` once the view is live, or if it does not rewrite.
     pub fn ask_room_for_rewrite(&mut self, needed: Option<u64>) {
         self.rooms.for_rewrite = needed;
@@ -91,8 +108,9 @@ impl Fanout {
     }
 
     pub(super) fn review_rooms(&mut self, cx: &Context) -> Option<Shortage> {
+        let needs = self.needs(cx, self.rooms.judged_by);
         let shortages = self.streams.iter_mut().filter_map(|stream| {
-            let shortage = self.rooms.shortage_of(cx, stream);
+            let shortage = self.rooms.shortage_of(cx, needs, stream);
             stream.is_tight = shortage.is_some_and(|it| it.tight > 0);
             shortage
         });

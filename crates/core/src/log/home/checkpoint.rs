@@ -24,15 +24,16 @@ use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
 
-/// Roughly how many objects that need no logging a checkpoint may skip in one epoch.
-const SKIPS_PER_EPOCH: usize = 8192;
+/// Roughly how many objects that need no logging a checkpoint may skip in one epoch: one for so many bytes that it may log.
+const BYTES_PER_SKIP: usize = 16;
+const SKIPS_PER_EPOCH: (usize, usize) = (8192, 1 << 18);
 /// The most that all disks together are given in an epoch that holds only a hurried checkpoint.
 const HURRIED_EPOCH_BYTES: usize = 12 << 20;
 /// Within that, a hurried checkpoint takes no more epochs than this, however large the table.
 const HURRIED_EPOCHS: u64 = 1024;
 
-/// For each byte that transactions write, where the log is so short that most of what it trims must be logged again.
-const PRESSED_PACE: usize = 8;
+/// The most for each byte that transactions write, where the log is so short that most of what it trims must be logged again.
+const PRESSED_PACE: f64 = 8.0;
 
 /// The checkpoint of one shard.
 pub(super) struct Checkpointer {
@@ -75,6 +76,10 @@ pub(in crate::log) struct TrimTarget {
     slice: Option<(Measured, Option<Slice>)>,
     /// Whether a member's disk is so full that the log must be held at its least budget.
     is_pressed: bool,
+    /// What a checkpoint must log for each byte of writes, to end before the room does.
+    least_pace: f64,
+    /// What one shard's may add to an epoch, where the disks are short.
+    largest_step: Option<usize>,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
     urgent: bool,
 }
@@ -148,10 +153,11 @@ impl Checkpoint {
     /// Returns whether the checkpoint is over.
     fn step(&mut self, replica: &Replica, allowance: usize, entries: &mut Vec<CheckpointEntry>) -> bool {
         self.credit = self.credit.min(0).saturating_add_unsigned(allowance);
-        let mut skipped = 0;
+        let (mut skipped, most_skipped) =
+            (0, (allowance / BYTES_PER_SKIP).clamp(SKIPS_PER_EPOCH.0, SKIPS_PER_EPOCH.1));
         loop {
             let Some(&object) = self.due.last() else {
-                let Some(from) = self.next_part.filter(|_| skipped <= SKIPS_PER_EPOCH) else {
+                let Some(from) = self.next_part.filter(|_| skipped <= most_skipped) else {
                     return self.next_part.is_none();
                 };
                 let (part, next_part) = replica.objects.part_from(from);
@@ -191,7 +197,8 @@ impl TrimTarget {
         table_bytes: u64,
     ) {
         let (cluster, ledger) = (fanout.cluster(), &fanout.ledger);
-        let budget = Needs::new(cx, table_bytes, view.k).budget(cluster.shortage);
+        let needs = fanout.needs(cx, table_bytes);
+        let budget = needs.budget(cluster.shortage);
         let sent = if cx.planted(Bug::MeasureOwnDisk) { 0 } else { ledger.log_bytes() };
         self.excess = store.log_bytes().max(sent) as f64 / budget - 1.0;
         self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
@@ -208,6 +215,9 @@ impl TrimTarget {
         }
         self.target = self.target.max(cluster.trims_to);
         self.is_pressed = self.excess > 0.0 && cluster.shortage.is_some_and(|it| it.tight > 0);
+        self.least_pace = needs.pace(cluster.shortage).min(PRESSED_PACE);
+        self.largest_step =
+            needs.largest_step(cluster.shortage).map(|bytes| bytes * view.k / view.shards.len());
         // A slice takes a third of the room, or twice that. So if less than a quarter is left, it was measured wrongly.
         let room = cluster.least_room();
         if self.needed.max(self.target) <= log_start {
@@ -242,24 +252,17 @@ impl TrimTarget {
         let hurried =
             fill.min(cx.settings.limits.window_bytes).max(page).saturating_sub(written).max(written / 4);
         let hurried = if self.needed > log_start || self.is_pressed { hurried } else { 0 };
-        let pressed =
-            if self.is_pressed { (PRESSED_PACE * cost).min(cx.settings.limits.window_bytes) } else { 0 };
-        steady.max(hurried).max(pressed).max(1)
+        let pressed = ((self.least_pace * cost as f64) as usize).min(cx.settings.limits.window_bytes);
+        steady.max(hurried).max(pressed).min(self.largest_step.unwrap_or(usize::MAX)).max(1)
     }
 }
 
 /// Whether the log is so far over its budget, as after a mass deletion, that trimming is worth epochs of its
 /// own. A log that has just been trimmed is far below this, so an idle cluster does come to rest.
-/// A full disk takes no writes that would bring epochs, so there any excess is enough.
-pub(in crate::log) fn is_bloated(
-    cx: &Context,
-    view: &View,
-    log_bytes: u64,
-    table_bytes: u64,
-    shortage: Option<Shortage>,
-) -> bool {
-    let times = if shortage.is_some_and(|it| it.full > 0) { 1.0 } else { 2.0 };
-    log_bytes as f64 > times * Needs::new(cx, table_bytes, view.k).budget(shortage) + (32 * ALIGN) as f64
+/// Where disks are tight, writes wait for it and bring no epochs, so there any excess is enough.
+pub(in crate::log) fn is_bloated(log_bytes: u64, needs: Needs, shortage: Option<Shortage>) -> bool {
+    let times = if shortage.is_some_and(|it| it.tight > 0) { 1.0 } else { 2.0 };
+    log_bytes as f64 > times * needs.budget(shortage) + (32 * ALIGN) as f64
 }
 
 /// What a shard of this size logs in an epoch when nothing else waits.

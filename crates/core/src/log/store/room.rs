@@ -29,10 +29,12 @@ impl FragmentStore {
         cx.disk_space.free_bytes().saturating_add(spare)
     }
 
-    /// For when room is short: gives the space of its free segments to its store, if it has one.
-    pub fn make_room_for_keeper(&mut self, cx: &mut Context) {
-        if cx.store.is_some() {
-            self.segments.remove_free(cx);
+    /// For when only so much `room` is left: gives back free segments, so that its store or a large record can have their space.
+    pub fn release_room(&mut self, cx: &mut Context, room: u64) {
+        match cx.store {
+            Some(_) => self.segments.remove_free(cx),
+            None if room < self.log_bytes() => self.segments.hold_no_more_than(cx, room / 4),
+            None => {}
         }
     }
 

@@ -9,6 +9,9 @@ use crate::types::disk::{ALIGN, File, Op};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// So many segments are kept free, once the log has four times as many.
+const MOST_SPARES: usize = 4;
+
 #[derive(Default)]
 pub(super) struct Segments {
     /// No file is removed meanwhile.
@@ -135,6 +138,25 @@ impl Segments {
         if self.prepare_at.take_if(|&mut at| offset > at).is_some() {
             let next = self.next();
             self.allocate(cx, next);
+        }
+        // Another program may take all the free space. A new view and a checkpoint's slice must still be written.
+        if self.packing.is_none()
+            && self.files.values().filter(|file| file.uses == 0).take(MOST_SPARES).count()
+                < (self.files.len() / 4).min(MOST_SPARES)
+            && cx.disk_space.free_bytes() / 8 > cx.settings.limits.segment_bytes
+        {
+            let spare = self.create();
+            self.allocate(cx, spare);
+        }
+    }
+
+    /// A record that makes its segment grow cannot use the free ones, so they must not hold most of the room.
+    pub fn hold_no_more_than(&mut self, cx: &mut Context, bytes: u64) {
+        while let [oldest, _, ..] = self.free()[..]
+            && self.free_bytes() > bytes
+            && !self.are_kept
+        {
+            self.remove(cx, oldest);
         }
     }
 

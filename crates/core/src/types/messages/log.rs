@@ -140,9 +140,10 @@ pub(crate) struct Shortage {
     /// How many could not take all that the members' budgets allow, and the most pages that one of those can store.
     pub cramped: u16,
     pub most_free: u32,
-    /// How many have no room for more data, and how many of those for no write at all.
-    pub tight: u16,
+    /// How many could hold no more data even after a checkpoint, how many have no room for any write now, and how many are either.
+    pub outgrown: u16,
     pub full: u16,
+    pub tight: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

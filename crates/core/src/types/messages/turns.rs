@@ -15,7 +15,7 @@ use crate::types::charge::Charge;
 use crate::types::client::{Failure, Hushing, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::feed::Prefixes;
 use crate::types::ids::{CellId, Epoch, Incarnation, NodeId, ObjectId, Value};
-use crate::types::memory::{DiskRation, Memory};
+use crate::types::memory::{Fullness, Memory};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,8 +204,6 @@ pub(crate) enum ToMember {
     NoRoomYet(Ask),
     /// Several bodies of this cell have just discovered that object, as their first.
     Crowd(ObjectId),
-    /// One from an earlier session holds until this one's first [`ToMember::Durable`].
-    Ration(Option<DiskRation>),
 }
 
 impl ToHub {
@@ -364,6 +362,8 @@ pub(crate) struct Record {
     pub notes: Value,
     /// The body keeps its turn, and goes on once what it has read and written so far is durable.
     pub confirms: bool,
+    /// [The verdict](Memory::verdict_on) of what its member had heard.
+    pub judged_by: Fullness,
     #[serde(skip)]
     pub charge: Charge,
 }
