@@ -41,6 +41,7 @@ At first a checkpoint kept its usual pace, of twice the writes at most. Beside c
 
 **A checkpoint keeps the pace that the room calls for:** enough to log a whole share before half of the free room is gone, and eight times the writes at most.
 It used to begin at an eighth of the writes, and to hurry only once refusals had begun. On disks of four shares, one client that overwrote 500 keys beside cold data was refused in 27 to 41 spells.
+Now none of its 1,200 writes of 500 KB is, on disks of 4 shares or of 2.2 (three processes, 100 MiB, one run each).
 
 An epoch takes a quarter of a reserve from it at most, since a later slice can take only all of an epoch or none.
 A member keeps four free segments allocated, for when another program takes the rest. When it is short, they may hold only a quarter of its room: a record that makes its segment grow cannot use them.

@@ -51,6 +51,17 @@ Three processes, loaded by Redis clients with keys of 16 bytes and values of 30.
 | A home's processor time for a page of `SCAN`, with its epoch, in ms: at 2; 6; 14 million | 0.7; 1.4; 2.1 | 0.9; 1.2; 1.4 |
 | The home's MiB after ten waves under a limit of 100, with 18 left | 633 | 273 |
 
+With values of 260 bytes, likewise. Wall times were mostly waits for a core.
+
+| | Before, 1 GB | After | Before, 3 GB | After |
+|---|--:|--:|--:|--:|
+| Resident MiB: home; standby | 1,594; 1,403 | 1,687; 1,274 | 4,313; 4,116 | 4,130; 3,708 |
+| A page of `SCAN`, ms of the home's | 0.7 | 0.4 | 1.2 | 0.5 |
+| A backup, s of the home's | 2.9 | 6.5 | 10.8 | 9.7 |
+| A cold start, s of the home's | | | 14 | **20** |
+
+**A cold start is dearer,** as it was with 14 million small keys: 16 s against 12. By reading, each value is now copied into the table and freed, where it was moved, and copied again when its part splits.
+
 ## Wrong guesses
 - That fewer cache lines would make a look-up cheaper. The number of cold pages decides, and that is two either way.
 - That rounding the cells to the allocator's sizes would save its slack. It saved nothing: blocks of over 80 KiB come in steps of 64.
