@@ -52,7 +52,7 @@ Now a member's share is what its log can hold of the data: no less than in the w
 | A disk | Then |
 |---|---|
 | Can hold the least log in the new code | The debt comes off the log's budget, so that the checkpoint begins while there is room for it |
-| Cannot | The log is not trimmed, since that would only fill the disk. Writes are taken until it is full, and again once the others are back |
+| Cannot | The log is not trimmed, since that would only fill the disk. Writes are taken until it is full, and again once the others are back. One of those that needs a checkpoint waits until k has risen: without that, their return filled the disks that had stayed |
 
 ## Bursts
 A refusal begins only when members have heard of it. So what they can send before that must fit. The hub sees to that, at the commit point (`hub/credit.rs`).

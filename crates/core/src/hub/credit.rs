@@ -51,7 +51,7 @@ struct Spending {
     heard_with: Option<Epoch>,
 }
 
-pub(super) enum Claim {
+pub(super) enum RoomClaim {
     /// With the bytes that it takes in an epoch.
     Good(usize, Option<Debit>),
     AwaitsNews,
@@ -149,10 +149,10 @@ impl Hub {
         writes: &[(ObjectId, Value)],
         notes: &[u8],
         judged_by: Option<Fullness>,
-    ) -> Claim {
+    ) -> RoomClaim {
         let bytes = self.epochs.bytes_of(writes, notes);
         let Some(terms) = self.credit.terms.filter(|_| bytes > 0) else {
-            return Claim::Good(bytes, None);
+            return RoomClaim::Good(bytes, None);
         };
         let values = writes.iter().map(|(_, value)| value.len()).sum::<usize>();
         let replaced = || writes.iter().map(|&(object, _)| self.table.size(object)).sum::<usize>();
@@ -162,10 +162,10 @@ impl Hub {
             && values >= replaced() + usize::from(verdict < Fullness::DisksFull)
             && !cx.planted(Bug::TrustOldNewsOfRoom);
         if is_unawares && self.credit.unawares + bytes > terms.window[0].min(terms.window[1]) {
-            return Claim::Misjudged;
+            return RoomClaim::Misjudged;
         }
         if terms.held_from.is_some_and(|least| bytes >= least) && values >= replaced() {
-            return Claim::AwaitsCheckpoint;
+            return RoomClaim::AwaitsCheckpoint;
         }
         let (lane, growth) = match bytes <= cx.settings.limits.light_bytes() {
             true => (0, values),
@@ -174,26 +174,26 @@ impl Hub {
         let (cost, spent) = ([bytes, growth], self.credit.spent[lane]);
         let is_spent = |measure: usize| cost[measure] > 0 && spent[measure] >= terms.window[measure];
         match is_spent(0) || is_spent(1) || terms.is_blind && bytes > terms.window[0] {
-            true => Claim::AwaitsNews,
-            false => Claim::Good(bytes, Some(Debit { lane, cost, is_unawares })),
+            true => RoomClaim::AwaitsNews,
+            false => RoomClaim::Good(bytes, Some(Debit { lane, cost, is_unawares })),
         }
     }
 
     /// Takes the credit and the room in the open epoch, or neither.
     #[inline]
-    pub(super) fn take_room(&mut self, cx: &mut Context, claim: Claim) -> Result<(), NoRoom> {
+    pub(super) fn take_room(&mut self, cx: &mut Context, claim: RoomClaim) -> Result<(), NoRoom> {
         match claim {
-            Claim::Good(bytes, debit) if self.epochs.make_room(bytes) => {
+            RoomClaim::Good(bytes, debit) if self.epochs.make_room(bytes) => {
                 debit.into_iter().for_each(|debit| self.credit.spend(self.epochs.open(), debit));
                 return Ok(());
             }
-            Claim::Good(..) => {}
-            Claim::AwaitsNews => {
+            RoomClaim::Good(..) => {}
+            RoomClaim::AwaitsNews => {
                 cx.reached(Rare::RecordWaitsForCredit);
                 self.epochs.want();
             }
-            Claim::AwaitsCheckpoint => cx.reached(Rare::RecordWaitsForCheckpoint),
-            Claim::Misjudged => {
+            RoomClaim::AwaitsCheckpoint => cx.reached(Rare::RecordWaitsForCheckpoint),
+            RoomClaim::Misjudged => {
                 cx.reached(Rare::RecordWasJudgedByOldNews);
                 return Err(NoRoom::Fence);
             }

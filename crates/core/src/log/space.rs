@@ -166,6 +166,12 @@ impl Needs {
         (capacity - 4.0 * self.reserve() - self.debt).clamp(least - self.debt, most)
     }
 
+    /// Whether even a member that needs a checkpoint must wait until k has risen again, since that would fill the disks.
+    pub fn forbids_checkpoint(self, shortage: Option<Shortage>) -> bool {
+        self.budget(shortage) == f64::MAX
+            && shortage.is_some_and(|it| 2.0 * self.debt > bytes_in(it.least_free) as f64)
+    }
+
     /// How many bytes a checkpoint must log for each that transactions write, to pass all the data before half of the room is gone.
     pub fn pace(self, shortage: Option<Shortage>) -> f64 {
         let room = |it: Shortage| (bytes_in(it.least_free) as f64 - self.reserve()).max(1.0);

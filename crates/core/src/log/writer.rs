@@ -37,6 +37,8 @@ pub(super) struct LogWriter {
     /// shrink.
     shrunk: bool,
     pub bloated: bool,
+    /// Whether there is no room for a checkpoint, so that epochs for its sake would only take more.
+    cannot_trim: bool,
     /// Of the view, once it is live.
     first_epoch: Epoch,
     /// The most that the log has taken in this view. A member that has missed a trim may still hold as much.
@@ -78,6 +80,7 @@ impl LogWriter {
             bytes: 0,
             shrunk: false,
             bloated: false,
+            cannot_trim: false,
             first_epoch: Epoch(0),
             longest_log: 0,
             expects_members_until: Time(0),
@@ -120,6 +123,7 @@ impl LogWriter {
     pub fn wants_epoch(&self) -> bool {
         let is_trimming = self.fanout.has_member_that_starts_before(self.home.trim.wanted_start);
         (self.shrunk || self.bloated || is_trimming || self.fanout.has_needy_member())
+            && !self.cannot_trim
             && self.epochs().is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
@@ -257,6 +261,7 @@ impl LogWriter {
                     self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
                 }
                 let needs = self.fanout.needs(cx, table_bytes);
+                self.cannot_trim = needs.forbids_checkpoint(shortage);
                 let is_bloated = |log_bytes| checkpoint::is_bloated(log_bytes, needs, shortage);
                 self.bloated = is_bloated(log_bytes)
                     || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();

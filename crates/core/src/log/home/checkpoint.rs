@@ -214,6 +214,9 @@ impl TrimTarget {
             self.target = targets[0].max(targets[1]);
         }
         self.target = self.target.max(cluster.trims_to);
+        if needs.forbids_checkpoint(cluster.shortage) {
+            (self.needed, self.target) = Default::default();
+        }
         self.is_pressed = self.excess > 0.0 && cluster.shortage.is_some_and(|it| it.tight > 0);
         self.least_pace = needs.pace(cluster.shortage).min(PRESSED_PACE);
         self.largest_step =
