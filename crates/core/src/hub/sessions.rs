@@ -225,7 +225,7 @@ impl SessionTable {
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
         cx.send_now(member.id, ToMember::Attached { attempt, accepted, durable, watched: Box::new(watched) });
         if let Some(memory) = memory {
-            cx.send_now(member.id, ToMember::Memory(memory));
+            cx.send_now(member.id, ToMember::from(memory));
         }
         if let Some((asker, until)) = self.standstill.filter(|_| self.stands_still(cx.now)) {
             let millis = (until - cx.now).as_millis() as u32;
@@ -274,7 +274,7 @@ impl SessionTable {
     pub fn tell_memory(&mut self, cx: &mut Context, memory: Memory) {
         if self.memory.replace(memory) != Some(memory) {
             for member in self.members.iter().filter(|member| member.attached) {
-                cx.send(member.id, ToMember::Memory(memory));
+                cx.send(member.id, ToMember::from(memory));
             }
         }
     }

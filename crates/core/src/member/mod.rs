@@ -261,6 +261,9 @@ impl LocalMember {
             ToMember::Expired { grant, before, writes } => self.take_expiries(cx, grant, before, &writes),
             ToMember::Hush { what, asker, millis } => self.hushes.hear(cx, what, asker, millis),
             ToMember::Memory(memory) => self.memory = memory,
+            ToMember::ShortDisks(memory, bytes) => {
+                self.memory = Memory { largest_record: Some(bytes), ..memory }
+            }
             ToMember::Overdrawn(is_overdrawn) => self.is_overdrawn = is_overdrawn,
             ToMember::Crowd(object) => self.crowds.hear_of(object),
             ToMember::Overdue(id) => self.end_overdue(cx, id),

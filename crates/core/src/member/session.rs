@@ -14,7 +14,7 @@ use crate::types::Rare;
 use crate::types::client::TxnId;
 use crate::types::feed::Prefixes;
 use crate::types::memory::Memory;
-use crate::types::messages::{AcceptedRecords, Record, ToHub};
+use crate::types::messages::{AcceptedRecords, Record, RecordManner, ToHub};
 use crate::types::seats::{Tenancy, Tenant};
 use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 use std::collections::VecDeque;
@@ -174,10 +174,9 @@ impl Session {
         Record {
             number: self.last_record,
             settled_below,
-            judged_by: memory.verdict_on(|| bytes_of(&writes)),
+            manner: RecordManner { confirms, judged_by: memory.verdict_on(|| bytes_of(&writes)) },
             writes,
             notes,
-            confirms,
             charge: Default::default(),
         }
     }

@@ -97,6 +97,7 @@ pub struct Memory {
     /// Whether some parts have ended. Any home may hold them.
     pub(crate) has_garbage: bool,
     /// Where the disks are short, a larger record is refused, unless it removes something. Only members are told it.
+    #[serde(skip)]
     pub(crate) largest_record: Option<u32>,
 }
 

@@ -204,6 +204,8 @@ pub(crate) enum ToMember {
     NoRoomYet(Ask),
     /// Several bodies of this cell have just discovered that object, as their first.
     Crowd(ObjectId),
+    /// In place of [`ToMember::Memory`], with its largest record.
+    ShortDisks(Memory, u32),
 }
 
 impl ToHub {
@@ -360,12 +362,39 @@ pub(crate) struct Record {
     pub writes: Vec<(ObjectId, Value)>,
     /// For the feed. Mostly there are none.
     pub notes: Value,
+    pub manner: RecordManner,
+    #[serde(skip)]
+    pub charge: Charge,
+}
+
+/// It travels as one byte.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub(crate) struct RecordManner {
     /// The body keeps its turn, and goes on once what it has read and written so far is durable.
     pub confirms: bool,
     /// [The verdict](Memory::verdict_on) of what its member had heard.
     pub judged_by: Fullness,
-    #[serde(skip)]
-    pub charge: Charge,
+}
+
+impl From<RecordManner> for u8 {
+    fn from(manner: RecordManner) -> u8 {
+        (manner.judged_by as u8) << 1 | u8::from(manner.confirms)
+    }
+}
+
+impl From<u8> for RecordManner {
+    fn from(byte: u8) -> RecordManner {
+        let verdicts = [Fullness::OverLimit, Fullness::OverCeiling, Fullness::DisksFull];
+        let judged_by = verdicts.into_iter().find(|&verdict| verdict as u8 == byte >> 1);
+        RecordManner { confirms: byte & 1 == 1, judged_by: judged_by.unwrap_or_default() }
+    }
+}
+
+impl From<Memory> for ToMember {
+    fn from(memory: Memory) -> ToMember {
+        memory.largest_record.map_or(ToMember::Memory(memory), |bytes| ToMember::ShortDisks(memory, bytes))
+    }
 }
 
 /// An object, or a copy of it, as it leaves a hub.
