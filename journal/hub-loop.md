@@ -1,9 +1,11 @@
 # The hub's event loop
 
-**Decision.** A busy role holder has a second thread write its packets (`net/sender.rs`). A hub clears a turn, and accepts a report, right after the messages that bring them (`hub/prefetch.rs`).
-It issues its prefetches in bursts (`types/prefetch.rs`). A busy home applies an epoch one poll late, after the packets that acknowledge it. [Pipes](pipes.md) came with these.
+**Decision.** A busy role holder has a second thread write its packets (`net/sender.rs`). A hub issues its prefetches in bursts (`types/prefetch.rs`). [Pipes](pipes.md) came with these.
+Two changes to the order of a hub's work are only [a patch](../experiments/hub-loop/at-once.patch), since [a test fails with them](#a-test-that-is-near-its-limit): it finishes turns right after the messages that allow it, and applies an epoch one poll late.
+**The runs below that have pipes or the thread had the first, and most had both.**
 
-The aim was to halve the loop's time for a commit. **We missed that:** these changes take about three tenths off it, and what is left is spread thinly.
+The aim was to halve the loop's time for a commit. **We missed that.** With steady hubs the thread and the pipes took it from 49.5 µs to 38.9, and the core's changes had saved about 4 before, of which up to 1.7 are in that patch.
+What is left is spread thinly. The peak has only the one pair of runs below.
 
 ## The problem
 A hub's one thread was on a core for two thirds of each tick, so [every hop through it waited](log-path.md#where-an-epochs-time-goes). These are µs a commit at 682c3d09, over all 12 hubs.
@@ -21,7 +23,7 @@ A hub's one thread was on a core for two thirds of each tick, so [every hop thro
 | Applying, as a home | 3.1 | 2.4 | 2.1 |
 | The whole loop | 45.7 | 43.7 | 46.4 |
 
-The runs with a backlog committed only about 105,000 a second, and are counted by the 150,000 that were offered. Admission was 3.6 and 5.4 µs of them.
+The runs with a backlog committed fewer, the flat one about 105,000 a second, and are counted by the 150,000 that were offered. Admission was 3.6 and 5.4 µs of them.
 
 ## How we measured
 All runs are on 600 processes and a 32-core EPYC virtual machine, for 4 to 10 s after 2, with one or two million objects and the data in memory. Those with a backlog had five million, on the disk. All verified.
@@ -32,7 +34,7 @@ So within one run all hubs took each trial for 60 ms in turn, and we sorted `per
 | Each has those above it | The loop, outside the kernel | Its own gain | |
 |---|--:|--:|---|
 | **The first run** | 33.5 | | |
-| Turns are cleared and finished at once, and ready ones are prefetched eight at a time | 31.8 | 1.7 | Kept |
+| Turns are cleared and finished at once, and ready ones are prefetched eight at a time | 31.8 | 1.7 | Only the prefetching is kept |
 | A link keeps its large buffer through a few short packets | 30.8 | 0.6 to 1.0 | Kept. It had grown a new one for each epoch |
 | All sockets are read before any is parsed, and the core reads ahead across packets | 30.4 | 0.4 | Dropped: two new invariants for a hundredth |
 | Links and sessions are prefetched for each round of events | 30.4 | 0 | Dropped |
@@ -67,6 +69,19 @@ This is a loop over random places in a GiB of huge pages, with 100 ns of other w
 
 So the thread **moves 5 to 7 µs off the flat loop, and adds 3 or more to the machine.** It does not show in the flat job's wait. We kept it for the headroom: where cores are to spare, the loop is what limits the rate.
 The core knows nothing of it. A connection with TLS is still written by the loop, since its session serves both directions.
+
+Six later runs had everything, and the packed table, but other work disturbed the machine. They are in the order run, by columns.
+
+| | The loop | p50 / p99, ms |
+|---|--:|--:|
+| Neither pipes nor the thread | Behind; behind | 1,941 / 2,867; 426 / 1,193 |
+| Both | 32.1; 34.1 | 53 / 185; 48 / 76 |
+| Only pipes | Behind; 40.8 | 1,441 / 2,180; 46 / 71 |
+
+### A test that is near its limit
+`on_harsh_hosts_the_window_does_not_cap_the_rate` wants a share of 0.85 from one seed, and failed with 0.75 once the hub's steps came in another order. So we ran twelve seeds.
+They had 0.75 to 1.00, with a mean of 0.89. A build without these changes had 0.72 to 1.03, with a mean of 0.88. Each had four or five under the limit, so any change may fail that test.
+On a later build the same seeds had 0.78 to 0.91 with these changes, a mean of 0.84, and we had no time to run them without. So we left the test alone, and kept only what changes no order of events.
 
 ## A build guided by a profile
 Three builds of 682c3d09 ran in one cluster, four cells each, and then changed cells. The profile was of the flat job itself at 0.6 of its rate, with no counts of values, so this is about the most that it can give.

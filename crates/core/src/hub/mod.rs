@@ -397,11 +397,11 @@ impl Hub {
             while self.wake_waiters(cx) {}
             self.release_held(cx);
             while let Some(cleared) = self.table.next_cleared(cx, &mut self.sessions) {
-                self.turns.clear(cleared, &self.table);
+                self.turns.clear(cleared);
             }
             if let Some(step) = self.postponed.next_due() {
                 self.try_again(cx, step);
-            } else if let Some(number) = self.turns.next_ready(cx, &self.table) {
+            } else if let Some(number) = self.turns.next_ready(cx, &self.table, &self.sessions) {
                 self.advance_turn(cx, number);
             } else if let Some(waiting) = self.admission_queue.next(cx) {
                 self.let_in(cx, waiting);

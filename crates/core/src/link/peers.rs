@@ -5,6 +5,7 @@ use super::health::{Health, LinkSpeed};
 use super::send_queue::SendQueue;
 use crate::table::Map;
 use crate::types::membership::Generation;
+use crate::types::prefetch::Burst;
 use crate::types::{Incarnation, NodeId, Time};
 use std::time::Duration;
 
@@ -50,6 +51,11 @@ impl Peers {
 
     pub(super) fn entry(&mut self, peer: NodeId) -> &mut PeerSlot {
         self.0.entry(peer).or_default()
+    }
+
+    /// Where a message of so many bytes to that peer will be written.
+    pub fn prefetch_room(&self, peer: NodeId, bytes: usize, burst: &mut Burst) {
+        self.get(peer).into_iter().for_each(|peer| peer.outgoing.messages.prefetch_room(bytes, burst));
     }
 
     pub(super) fn enter_view(&mut self) {

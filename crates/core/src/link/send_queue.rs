@@ -6,14 +6,17 @@
 
 use crate::types::batch::Batch;
 use crate::types::messages::{Message, MessagePart};
+use crate::types::prefetch::Burst;
 use crate::types::wire;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A link keeps a buffer of this size whatever it last sent, and a larger one only if that filled a quarter of it.
+/// A link keeps a buffer of this size whatever it has sent, and a larger one only while its packets fill a quarter of it.
 const RESTING_BYTES: usize = 32 << 10;
 /// And none beyond this, so that a burst does not hold on to memory.
 const MOST_KEPT_BYTES: usize = 512 << 10;
+/// An epoch's long packet is followed by a few short ones, and then by the next.
+const MOST_SHORT_PACKETS: u8 = 8;
 
 #[derive(Default)]
 pub(super) struct SendQueue {
@@ -22,6 +25,8 @@ pub(super) struct SendQueue {
     is_awaited: bool,
     /// The last packet's buffer. The next is written there too, unless somebody still has that packet.
     last: Option<Arc<Vec<u8>>>,
+    /// How many packets in a row have had no need of so large a one.
+    short_packets: u8,
     /// A long message, encoded, and how much of it has gone.
     long: Option<(Vec<u8>, usize)>,
     /// Each with its encoded size.
@@ -46,6 +51,12 @@ impl SendQueue {
 
     pub fn backlog_bytes(&self) -> usize {
         self.behind_bytes
+    }
+
+    /// Where a message of so many bytes will be written.
+    pub fn prefetch_room(&self, bytes: usize, burst: &mut Burst) {
+        let last = self.last.as_deref().filter(|_| self.next.capacity() == 0);
+        burst.add(last.unwrap_or(&self.next).as_ptr().wrapping_add(self.next.len()), bytes);
     }
 
     #[inline]
@@ -85,7 +96,10 @@ impl SendQueue {
             Some(unshared) => *unshared = bytes,
             None => buffer = Arc::new(bytes),
         }
-        self.last = (room <= (length * 4).clamp(RESTING_BYTES, MOST_KEPT_BYTES)).then(|| buffer.clone());
+        self.short_packets =
+            if room <= (length * 4).max(RESTING_BYTES) { 0 } else { self.short_packets.saturating_add(1) };
+        let is_kept = room <= MOST_KEPT_BYTES && self.short_packets <= MOST_SHORT_PACKETS;
+        self.last = is_kept.then(|| buffer.clone());
         let mut batch = Batch::new(buffer, 0..length);
         batch.is_awaited = std::mem::take(&mut self.is_awaited);
         batch
@@ -159,7 +173,9 @@ mod tests {
     #[test]
     fn a_large_buffer_is_kept_only_while_it_is_needed() {
         let mut queue = SendQueue::default();
-        for (length, is_kept) in [(2 * MOST_KEPT_BYTES, false), (2 * RESTING_BYTES, true), (1, false)] {
+        let epoch = [&[(2 * RESTING_BYTES, true)][..], &[(1, true); MOST_SHORT_PACKETS as usize]].concat();
+        for (length, is_kept) in [&[(2 * MOST_KEPT_BYTES, false)][..], &epoch, &epoch, &[(1, false)]].concat()
+        {
             packet(&mut queue, &vec![0; length]);
             assert_eq!(queue.last.is_some(), is_kept);
         }

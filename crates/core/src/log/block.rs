@@ -7,9 +7,9 @@
 //! A block that is not empty ends with its *seal*: a checksum of its epoch and its bytes, made before it is coded.
 
 use super::code::{fragment_len, is_replicated};
-use crate::types::messages::{CheckpointEntry, ShardUpdate, Write};
+use crate::types::messages::{CheckpointEntry, ShardUpdate, Write, keep_last};
+use crate::types::prefetch::{Burst, READ_AHEAD};
 use crate::types::{Epoch, Format, ObjectId, Value};
-use std::cmp::Reverse;
 
 /// The tag of a checkpoint's entry that has the epoch of the one before it. No entry belongs to epoch 0.
 const SAME_EPOCH: u64 = 1;
@@ -27,15 +27,17 @@ pub(super) fn weight(value: &[u8]) -> usize {
 
 /// Sorts the writes of one epoch by object, and keeps only the last to each.
 pub(super) fn keep_last_writes(writes: &mut Vec<Write>) {
-    writes.sort_unstable_by_key(|write| (write.object, Reverse(write.version)));
-    writes.dedup_by_key(|write| write.object);
+    writes.sort_unstable_by_key(|write| write.object);
+    keep_last(writes, |write| (write.object, write.version));
 }
 
 pub(super) fn add_writes(block: &mut Vec<u8>, writes: &[Write]) {
     block.reserve(writes.iter().map(|write| weight(&write.value) + 4).sum());
-    for (place, write) in writes.iter().enumerate() {
-        writes.get(place + 8).inspect(|upcoming| upcoming.value.prefetch());
-        add(block, write.object, write.version << 1, &write.value);
+    let mut burst = Burst::new();
+    for writes in writes.chunks(READ_AHEAD) {
+        writes.iter().for_each(|write| write.value.prefetch_in(&mut burst));
+        burst.issue();
+        writes.iter().for_each(|write| add(block, write.object, write.version << 1, &write.value));
     }
 }
 

@@ -129,9 +129,9 @@ impl Log {
         });
     }
 
-    /// Nobody is joining or leaving, so no room is needed for that.
-    pub fn note_settled_members(&mut self) {
-        self.lack_of_room.take_if(|(refused, _)| refused.changes_members());
+    /// Once nobody is joining or leaving, no room is needed for that. It is dear to find out.
+    pub fn review_lack_of_room(&mut self, members_are_settled: impl FnOnce() -> bool) {
+        self.lack_of_room.take_if(|(refused, _)| refused.changes_members() && members_are_settled());
     }
 
     /// When each began, if it is under way: a write, a read that is waited for, and a keeper's write.

@@ -4,30 +4,34 @@
 use super::Roles;
 use crate::directory::Vertex;
 use crate::types::messages::{DirectoryMessage, Level, Message, Up};
-use crate::types::prefetch::{Depth, READ_AHEAD};
+use crate::types::prefetch::{Burst, Depth, READ_AHEAD};
 
 impl Roles {
     /// Moves the next few messages to `ahead`, if prefetching for them would be of any use.
     pub fn read_ahead(&self, messages: &mut impl Iterator<Item = Message>, ahead: &mut Vec<Message>) {
-        if !self.is_empty() {
-            ahead.extend(messages.take(READ_AHEAD).inspect(|message| self.prefetch(message, Depth::First)));
-            for depth in [Depth::Second, Depth::Third] {
-                ahead.iter().for_each(|message| self.prefetch(message, depth));
+        if self.is_empty() {
+            return;
+        }
+        ahead.extend(messages.take(READ_AHEAD));
+        if ahead.is_empty() {
+            return;
+        }
+        let mut burst = Burst::new();
+        for depth in [Depth::First, Depth::Second, Depth::Third] {
+            self.hub.iter().for_each(|hub| hub.prefetch(ahead, depth, &mut burst));
+            burst.issue();
+            if self.site.is_some() || self.root.is_some() {
+                ahead.iter().for_each(|message| self.prefetch_for_vertex(message, depth));
             }
         }
     }
 
-    /// Starts to fetch what a message will need. The tables are far larger than the cache.
-    fn prefetch(&self, message: &Message, depth: Depth) {
-        match (message, &self.hub, depth) {
-            (Message::Directory(DirectoryMessage::Down(Level::Hub, order)), Some(hub), _) => {
-                hub.prefetch_order(order, depth)
-            }
-            (Message::Hub(message), Some(hub), _) => hub.prefetch(message, depth),
-            (Message::Directory(message), _, Depth::First) => {
+    fn prefetch_for_vertex(&self, message: &Message, depth: Depth) {
+        match (message, depth) {
+            (Message::Directory(message), Depth::First) => {
                 self.vertex(message.level()).iter().for_each(|v| v.prefetch(message))
             }
-            (Message::Directory(DirectoryMessage::Up(level, Up::Done { ticket, .. })), _, Depth::Second) => {
+            (Message::Directory(DirectoryMessage::Up(level, Up::Done { ticket, .. })), Depth::Second) => {
                 self.vertex(*level).iter().for_each(|vertex| vertex.gate().prefetch_in_flight(*ticket))
             }
             _ => {}

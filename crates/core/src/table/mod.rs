@@ -11,6 +11,7 @@ pub(crate) use packed::{NewValue, PREFETCH_GROUP, PackedTable, PageSize, Stored}
 pub(crate) use slab::{Slab, SlabIndex};
 
 use crate::types::ObjectId;
+use crate::types::prefetch::Burst;
 
 pub(crate) type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub(crate) type Set<K> = rustc_hash::FxHashSet<K>;
@@ -35,6 +36,11 @@ impl<V> Table<V> {
 
     pub fn prefetch(&self, object: ObjectId) {
         self.parts[Self::part_of(object)].prefetch(object);
+    }
+
+    #[inline]
+    pub fn prefetch_in(&self, object: ObjectId, burst: &mut Burst) {
+        self.parts[Self::part_of(object)].prefetch_in(object, burst);
     }
 
     pub fn get(&self, object: ObjectId) -> Option<&V> {

@@ -41,6 +41,12 @@ impl<V> ObjectMap<V> {
         (0..3).for_each(|step| prefetch::element(&self.cells, first + step * stride));
     }
 
+    #[inline]
+    pub fn prefetch_in(&self, object: ObjectId, burst: &mut prefetch::Burst) {
+        let first = self.cells.as_ptr().wrapping_add(self.first_choice(object));
+        burst.add(first, 3 * size_of::<(ObjectId, V)>());
+    }
+
     pub fn get(&self, object: ObjectId) -> Option<&V> {
         self.cells.get(self.place_of(object))?.as_ref().map(|(_, value)| value)
     }

@@ -1,6 +1,6 @@
 //! Items that keep their places, so that whoever has looked one up once need not do so again.
 
-use crate::types::prefetch;
+use crate::types::prefetch::Burst;
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
@@ -50,8 +50,16 @@ impl<T: Default> Slab<T> {
         self.len
     }
 
-    pub fn prefetch(&self, index: SlabIndex) {
-        prefetch::item(&self[index]);
+    /// The cache line in which the item begins.
+    #[inline]
+    pub fn prefetch(&self, index: SlabIndex, burst: &mut Burst) {
+        burst.add_line(&self[index]);
+    }
+
+    /// The same for the place that will be used after so many others, if it has been used before.
+    #[inline]
+    pub fn prefetch_free(&self, others: usize, burst: &mut Burst) {
+        self.free.iter().nth_back(others).into_iter().for_each(|&index| self.prefetch(index, burst));
     }
 }
 

@@ -95,13 +95,19 @@ impl Value {
     /// Prefetches a small value with its reference counts, or enough of a large one for the processor to go
     /// on by itself.
     pub(crate) fn prefetch(&self) {
-        if let Some(bytes) = &self.0 {
-            let last = bytes.len() - 1;
-            for offset in
-                [size_of::<[usize; 2]>().wrapping_neg(), 48.min(last), 112.min(last), 176.min(last), last]
-            {
-                prefetch::element(bytes, offset);
-            }
+        self.for_first_lines(|offset| prefetch::element(self, offset));
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_in(&self, burst: &mut prefetch::Burst) {
+        self.for_first_lines(|offset| burst.add_line(self.as_ptr().wrapping_add(offset)));
+    }
+
+    #[inline]
+    fn for_first_lines(&self, at_offset: impl FnMut(usize)) {
+        if let Some(last) = self.len().checked_sub(1) {
+            let counts = size_of::<[usize; 2]>().wrapping_neg();
+            [counts, 48.min(last), 112.min(last), 176.min(last), last].into_iter().for_each(at_offset);
         }
     }
 }

@@ -25,7 +25,7 @@ use crate::table::{Map, Slab, SlabIndex, Table};
 use crate::types::client::Mode;
 use crate::types::messages::{Claim, Delivery, Destination, ObjectTransfer, Ticket};
 use crate::types::planted::Bug;
-use crate::types::prefetch::Depth;
+use crate::types::prefetch::{Burst, Depth};
 use crate::types::{CellId, ObjectId, Value};
 use slot::Slot;
 use std::collections::VecDeque;
@@ -130,22 +130,32 @@ impl ObjectTable {
         self.slot(claim.object).is_some_and(|slot| slot.reach >= Some(claim.mode))
     }
 
-    /// Its entry in the index, then its slot, and then its value.
+    /// Its entry in the index, then its slot, and then its value. Returns whether it has found that it has no slot.
     #[inline]
-    pub fn prefetch(&self, object: ObjectId, depth: Depth) {
+    pub fn prefetch(&self, object: ObjectId, depth: Depth, burst: &mut Burst) -> bool {
         match depth {
-            Depth::First => self.index.prefetch(object),
-            Depth::Second => self.index.get(object).into_iter().for_each(|&slot| self.slots.prefetch(slot)),
-            Depth::Third => self.slot(object).into_iter().for_each(Slot::prefetch_value),
+            Depth::First => self.index.prefetch_in(object, burst),
+            Depth::Second => {
+                return self.index.get(object).map(|&slot| self.slots.prefetch(slot, burst)).is_none();
+            }
+            Depth::Third => self.slot(object).into_iter().for_each(|slot| slot.prefetch_value(burst)),
         }
+        false
     }
 
-    pub fn prefetch_slots(&self, locks: &[Lock]) {
-        locks.iter().for_each(|lock| self.slots.prefetch(lock.slot));
+    /// Those that so many objects will take.
+    pub fn prefetch_free_slots(&self, count: usize, burst: &mut Burst) {
+        (0..count).for_each(|others| self.slots.prefetch_free(others, burst));
     }
 
-    pub fn prefetch_values(&self, locks: &[Lock]) {
-        locks.iter().for_each(|lock| self[lock].prefetch_value());
+    #[inline]
+    pub fn prefetch_slots(&self, locks: &[Lock], burst: &mut Burst) {
+        locks.iter().for_each(|lock| self.slots.prefetch(lock.slot, burst));
+    }
+
+    #[inline]
+    pub fn prefetch_values(&self, locks: &[Lock], burst: &mut Burst) {
+        locks.iter().for_each(|lock| self.slots[lock.slot].prefetch_value(burst));
     }
 
     pub fn enqueue(&mut self, &Claim { object, mode, hot }: &Claim, number: u64) -> Lock {
@@ -406,7 +416,9 @@ impl ObjectTable {
     /// The objects in one part of the table that nobody has used since the last call for that part.
     pub fn take_idle(&mut self, part: usize, sessions: &SessionTable) -> Vec<ObjectId> {
         let part = self.index.part(part);
-        part.iter().for_each(|(_, &slot)| self.slots.prefetch(slot));
+        let mut burst = Burst::new();
+        part.iter().for_each(|(_, &slot)| self.slots.prefetch(slot, &mut burst));
+        burst.issue();
         let idle = part.iter().filter_map(|(object, &slot)| {
             let slot = &mut self.slots[slot];
             let is_used = std::mem::take(&mut slot.used) || slot.watched;

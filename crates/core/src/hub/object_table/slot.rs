@@ -4,6 +4,7 @@ use super::wait_queue::{QueueEntry, WaitQueue};
 use crate::hub::sessions::SessionTable;
 use crate::types::client::Mode;
 use crate::types::messages::ObjectTransfer;
+use crate::types::prefetch::Burst;
 use crate::types::{CellId, MemberIndex, Value};
 
 #[derive(Default)]
@@ -83,8 +84,9 @@ impl Slot {
         (sharing..).map_while(|place| self.queue.get(place)).any(|entry| entry.turn().is_none_or(&counts))
     }
 
-    pub fn prefetch_value(&self) {
-        self.value.prefetch();
+    #[inline]
+    pub fn prefetch_value(&self, burst: &mut Burst) {
+        self.value.prefetch_in(burst);
     }
 
     pub(super) fn is_here(&self) -> bool {

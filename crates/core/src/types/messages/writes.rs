@@ -6,7 +6,6 @@
 use crate::types::ids::{ObjectId, Value};
 use crate::types::prefetch;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 
 /// A longer value is cheaper to share than to copy.
 pub(crate) const LONGEST_PACKED: usize = 1024;
@@ -99,8 +98,9 @@ impl Writes {
                 all.push(write);
             }
         }
-        all.sort_unstable_by_key(|write| (write.object, Reverse(write.version)));
-        all.dedup_by_key(|write| write.object);
+        // This sort only merges the packs, each of which is in order.
+        all.sort_by_key(|write| write.object);
+        keep_last(&mut all, |write| (write.object, write.version));
         all
     }
 
@@ -136,6 +136,17 @@ impl ValueRef<'_> {
             ValueRef::Shared(value) => value,
         }
     }
+}
+
+/// Of writes that are in the order of their objects, keeps the one with the highest version for each.
+pub(crate) fn keep_last<T>(writes: &mut Vec<T>, object_and_version: impl Fn(&T) -> (ObjectId, u64)) {
+    writes.dedup_by(|next, kept| {
+        let [(object, version), (kept_object, kept_version)] = [&*next, &*kept].map(&object_and_version);
+        if object == kept_object && version > kept_version {
+            std::mem::swap(next, kept);
+        }
+        object == kept_object
+    });
 }
 
 fn unpack<'a>(pack: &mut &'a [u8]) -> Option<WriteRef<'a>> {
