@@ -1487,3 +1487,71 @@ Together they had 304 episodes, 419,259 acknowledged writes, 88,238 reads and 63
 - A query's value is not checked against the type of its field. `equal("1")` on an integer finds nothing, and a range below `"1"` finds every row.
 
 **Not tried:** power cuts and full disks, which only the tests on FUSE have; more than 12 nodes; several machines; stores with TLS; tables from Rust, beyond the audit; Pydantic's models; scans by prefix.
+
+## With repair, messages, pipes and rounds
+10 January 2027, for what came after 682c3d09. No acknowledged write was lost, no read was stale, and no run failed. Reading found one wrong answer, in the import of CSV, which [is fixed](records.md).
+
+There were two optimized dev builds, on a machine with a load of 100 to 260. The first was 76ff43b9. The second was 01b26618, merged with credit, the hubs' prefetching and rounds, as each then stood. All checks but the audit and the benchmark are throwaway scripts.
+
+### What is newly promised
+| Promise | Checked by | Seen |
+|---|---|---|
+| A member that has [repaired](repair.md) holds all that it may have acknowledged | The harm to repairs, and the audit | Held |
+| Members of a store count unheard only beside a majority that was heard | The runs with stores, and reading | Held |
+| A message is sent if and only if its transaction commits, once and in order. A subscriber misses none while its connection is open | The harm to repairs, and the audit's subscribers | Held |
+| An archive restores the state of a moment. A restore of one prefix changes no other key | The archives | Held |
+| A write that is refused for room is not applied | The full cluster | Held |
+| Pipes and the sending thread keep a link's order, whichever end is killed or frozen | The second build's runs, whose nodes are neighbours | Held. Only the histories show it |
+| Under rounds a transaction has 8 retries at most | The second build's runs | One at most, in the three benchmarks that we looked at |
+| An export can be imported again. Bad lines are named, and nothing is written | 13 small files | **Failed** for CSV, as below |
+| A [long read](tables.md) sees one state. A loaded table's indexes agree with its rows | Only reading | Nothing found |
+
+### The runs
+**The harm to repairs.** Six Redis clients ran a script that counts, writes up to 60 kB and publishes, while three subscribers checked each sequence.
+In each episode the largest minority's disks were emptied, put back or damaged, or a store was erased. Soon after they started again, a donor was killed or frozen, or they were killed again, or all were. The next episode began as soon as all had caught up.
+
+| Build | Nodes | Episodes | ... with a second failure before all were ready | Acknowledged | Messages heard |
+|---|---|--:|--:|--:|--:|
+| First | 3 | 48 | 35 | 64,730 | 185,144 |
+| First | 7 | 27 | 20 | 34,084 | 98,589 |
+| First | 9, with stores | 43 | 35 | 41,728 | 116,868 |
+| Second | 9, with stores | 36 | 31 | 47,143 | 134,487 |
+
+The second and fourth read the nodes' counts, which showed repairs, a few hurried checkpoints, and in the fourth adopted segments.
+
+| Build | Run | Acknowledged |
+|---|---|--:|
+| First | The audit, `--hard --stores` with mirrors on 5 nodes, seed 62977 | 56,759 |
+| First | ... with mirrors and twelve episodes on 3 and on 4, seed 44358 | 98,512 |
+| Second | ... `--hard` with the library on 5, seed 860168 | 44,724 |
+| Second | ... on 12 in cells of 4, with a tick, stores, guests and mirrors, seed 238917 | 141,284 |
+| Second | ... on 24 with a tick and no stores, seed 57158 | 46,502 |
+| First | `stores-lost` on 48 | 106,170 verified |
+| Second | `role-fails` on 48 with no stores, at 2% of its rate | 188,152 verified |
+| Second | `site-cut-off` on 48 and `storm-faults` on 36, with stores, at 2% | 196,118 verified |
+| Second | `blackout` on 36, with stores and TLS, at 1% | 62,337 verified |
+
+**The archives,** on both builds. 9,240 random commands changed, renamed, copied and flushed small and large collections in two databases, while nodes, all nodes and the follower were killed.
+28 moments were restored by their times, over each other, and over half by a prefix. Each equalled what had been read at that moment, and left the other keys alone.
+
+**The full cluster,** on the second build. 24 clients wrote up to 900 kB at a time to six nodes with a limit of 20 MB, through 20 kills and freezes. All 8,489 acknowledged writes were there, and none of the 13,592 that were refused.
+
+### What reading found
+- **A CSV file's first row of data could pass for its header.** An export of the values `a|b|c` and `d|e|f` was imported with bars as the delimiter: one row was dropped, the rest had wrong keys, and the command succeeded. We read the fix and its test, and did not run them.
+  By that reading, a file with semicolons is now refused if its title and some row each have one comma.
+- A bare JSON record's integer of over 64 bits seems to be stored as a float, if no type says otherwise. That was not run.
+- Nothing in repair, the counting of a store's members, adopted segments, the packed table, patches, pipes, proofs, credit or rounds.
+
+### Tests that were changed
+| Test | Verdict |
+|---|---|
+| Those listed [for repair](changed-tests.md#repair) | As strict. The story of damage to a repaired end of the log is gone, so only the model guards that rule |
+| The bounds in `costs.rs` | **Weaker.** For a commit, syncs went from 0.03 to 0.058, bytes from 3,700 to 3,900, packets from 1.46 to 1.58, and wake-ups from 0.82 to 0.9. That is the price of [an epoch in each tick](steady-hubs.md) |
+| `busy_hubs_fall_into_step_though_their_clocks_differ` | **A little weaker.** The bound is the same, but phases are compared within an eighth of a tick, and no longer a quarter. So hubs that are out of step pass by chance more often |
+| `feeding_a_mirror_wrongly` | A little weaker: a subscriber may now catch a planted bug in the mirror's place |
+| The test that a request for a cold object on the tour is parked | **Weaker,** with rounds: it holds only once the turn ahead is late |
+| `a_proof_beside_writes_waits_only_for_older_epochs_and_for_a_sync_that_was_asked_for` | It has one more case, and demands a wait of 250 ms for 300. A proof that skips the wait would still fail it |
+| The refusals of `SUBSCRIBE`, of a read of over 50,000 keys, and of JSON of another shape | They follow the new features, and are as strict |
+| Three expected failures of room, Celery, and the audit with mirrors | Stricter |
+
+**Not tried:** power cuts, several machines, over 48 nodes, the main job's rate, fresh seeds of the simulator, a peer of another user, Python, and stores with full disks. The last changes to rounds, and the fixes after 01b26618, were at most read.
