@@ -23,7 +23,7 @@ const STOPS_WITHIN: Duration = Duration::from_secs(60);
 pub const TICKS: &str = r#"harbor_rare_events_total{event="hub: a busy cell ticks"}"#;
 pub const PACKS: &str =
     r#"harbor_rare_events_total{event="log: a keeper writes for the members of its store"}"#;
-pub const BATCHES: &str = r#"harbor_rare_events_total{event="scheduler: the ring admits a batch"}"#;
+pub const ROUNDS: &str = r#"harbor_rare_events_total{event="scheduler: a round takes parked requests"}"#;
 pub const HANDOFFS: &str = "harbor_handoffs_total";
 
 pub struct Cluster {

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 
 use crate::check::{Promise, Violation, check, longest_wait, longest_waking, most_conflicts};
-use crate::cluster::{BATCHES, Cluster, HANDOFFS, Node, PACKS, TICKS};
+use crate::cluster::{Cluster, HANDOFFS, Node, PACKS, ROUNDS, TICKS};
 use crate::faults::{Episode, FaultInjector};
 use crate::guests;
 use crate::history::{Answer, FIRST_GUEST, History, Request, State, Way};
@@ -90,7 +90,7 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
         sleep(CALM / 3);
         let calm_from = load.now();
         sleep(CALM);
-        for counter in [TICKS, PACKS, BATCHES, HANDOFFS] {
+        for counter in [TICKS, PACKS, ROUNDS, HANDOFFS] {
             let times = cluster.times(counter)?;
             eprintln!("The running nodes have counted {times} of {counter}.");
             unmet.extend((times == 0 && expected.contains(&counter)).then_some(counter));

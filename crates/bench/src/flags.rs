@@ -36,7 +36,7 @@ pub struct WorkloadFlags {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Changes to the nodes' settings")]
 pub struct SettingFlags {
-    /// ring or rounds, or a rival: fifo, naive, backoff, window
+    /// rounds, or a rival: fifo, naive, backoff, window
     #[arg(long, value_name = "NAME", value_parser = parse_scheduler)]
     pub scheduler: Option<Scheduler>,
     /// Members to a hub

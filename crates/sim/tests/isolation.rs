@@ -1,7 +1,7 @@
 //! A transaction that shares no object with a backlog does not wait for it, at its member, its hub or the root.
 //!
 //! Each story raises a backlog with the usual limits, beside two kinds of bystander. One wants cold objects, and comes
-//! from the very member that has the backlog. The other wants a hot object of its own, and so is on the ring too.
+//! from the very member that has the backlog. The other wants a hot object of its own, and so is on the tour too.
 
 use harbor_core::{NodeId, Settings};
 use harbor_known_bugs::expect_failure;

@@ -32,7 +32,6 @@ fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
     };
     let can_show_it = |&seed: &u64| match bug {
         Bug::RerunHostedCall => random::has_procedures(seed),
-        Bug::KeepOwners => random::has_rounds(seed),
         _ => signs != NO_ORDER || random::has_redis_clients(seed),
     };
     let failed = (0..).filter(can_show_it).take(MOST_SEEDS as usize).par_bridge().find_map_any(hunt);

@@ -1,4 +1,4 @@
-//! The scheduler that admits in rounds. A share of the random runs use it too, those that look for starvation among them.
+//! The scheduler that admits in rounds.
 
 use crate::cast::{cell, port};
 use harbor_core::Rare;
@@ -8,13 +8,9 @@ use harbor_sim::experiment::{setup_for, simulate};
 use harbor_sim::{MachineModel, Outcome, Story, ms, named, txn};
 use harbor_workload::Workload;
 
-fn port_in_rounds() -> Story {
-    Story::with(port().with(|settings| settings.scheduler = Scheduler::Rounds))
-}
-
 #[test]
 fn a_storm_visits_each_member_about_once_with_no_retry() {
-    let mut story = port_in_rounds();
+    let mut story = Story::with(port());
     let nodes = story.nodes().repeat(8);
     let ask = |(number, &node)| {
         (node, story.submit(node, txn().add("berth", 1).add(&format!("stack {number}"), 1)))
@@ -33,7 +29,7 @@ fn a_storm_visits_each_member_about_once_with_no_retry() {
 
 #[test]
 fn a_body_that_holds_one_hot_object_up_delays_no_other() {
-    let mut story = port_in_rounds();
+    let mut story = Story::with(port());
     let (_, [alice]) = cell(&story, 0);
     let blocker = story.submit(alice, txn().add("north", 1).work(ms(180)));
     story.run_for(ms(10));
@@ -49,7 +45,7 @@ fn a_body_that_holds_one_hot_object_up_delays_no_other() {
 
 #[test]
 fn a_backlog_of_long_bodies_stays_parked_and_is_withdrawn_once_it_is_given_up() {
-    let mut story = port_in_rounds();
+    let mut story = Story::with(port());
     let nodes = story.nodes();
     let parked = |story: &Story| story.node(story.view().root).unwrap().sighting(named("crane")).parked.len();
     let lifts = Vec::from_iter((0..600).map(|number| {
@@ -99,6 +95,6 @@ fn on_harsh_hosts_rounds_hold_a_peak_that_arrival_order_does_not() {
 /// Windows of this size would let two thirds through, if they did not stretch.
 #[test]
 fn on_harsh_hosts_the_window_does_not_cap_the_rate() {
-    let share = share_held(Scheduler::Ring, 4, 3000, "{ share = 1, range = [0, 50000] }");
+    let share = share_held(Scheduler::Rounds, 4, 3000, "{ share = 1, range = [0, 50000] }");
     assert!(share > 0.85, "{share}");
 }

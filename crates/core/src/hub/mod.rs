@@ -354,7 +354,7 @@ impl Hub {
         for waiting in self.awaiting_rebuild.follow(log.rebuilding()) {
             self.admission_queue.wait(waiting);
         }
-        self.admission_queue.review(cx, self.table.meetings);
+        self.admission_queue.review(cx);
         self.turns.give_up_late_extensions(cx, &mut self.sessions);
         self.run_until_idle(cx);
         if cx.now >= self.next_check {

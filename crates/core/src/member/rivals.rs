@@ -1,8 +1,8 @@
-//! The contention managers that the ring is measured against. The default scheduler uses nothing here.
+//! The contention managers that rounds are measured against. The default scheduler uses nothing here.
 //!
 //! `naive`, `backoff` and `window` are optimistic: a body runs on copies, outside any turn, and then takes
 //! a turn only to check what it read and to write. They differ in what follows a failed check. All use
-//! the same directory, batching and log as the ring, with no parking; `fifo` is just that, and no more.
+//! the same directory, batching and log as rounds, with no parking; `fifo` is just that, and no more.
 
 use crate::types::settings::{Scheduler, Timing};
 use std::time::Duration;
@@ -39,7 +39,7 @@ pub(super) fn after_conflict(
         Scheduler::Window if conflicts > WINDOW_DRAWS => RivalVerdict::Prevail,
         Scheduler::Window => RivalVerdict::Wait(attempt * rng.u32(0..WINDOW_FRAMES << (conflicts - 1))),
         Scheduler::Naive => RivalVerdict::RetryNow,
-        Scheduler::Ring | Scheduler::Rounds | Scheduler::Fifo => RivalVerdict::Prevail,
+        Scheduler::Rounds | Scheduler::Fifo => RivalVerdict::Prevail,
     }
 }
 

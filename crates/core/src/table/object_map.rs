@@ -74,6 +74,15 @@ impl<V> ObjectMap<V> {
         Some(value)
     }
 
+    /// It keeps its cells for the next filling, or half of them if this one has used few.
+    pub fn clear(&mut self) {
+        let is_sparse = std::mem::take(&mut self.len) * 16 < self.cells.len();
+        self.cells.fill_with(|| None);
+        if is_sparse && self.cells.len() > 8 * FEWEST_CELLS {
+            self.resize(self.cells.len() / 2);
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }

@@ -144,7 +144,7 @@ rare_events! {
     WhatFetchedAheadTooLarge: "member: what was fetched ahead is too large",
     SlowMemberRequestRests: "scheduler: a slow member's request rests",
     RequestGoesInBundle: "scheduler: a request goes in a bundle of long bodies",
-    RingAdmitsBatch: "scheduler: the ring admits a batch",
+    TourGoesOn: "scheduler: the tour goes on by a leg",
     RoundTakesParkedRequests: "scheduler: a round takes parked requests",
     LateTurnLeftBehind: "scheduler: a late turn is left behind",
     CandidateGivenBetterLog: "views: a candidate was given a better log",

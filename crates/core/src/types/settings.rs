@@ -86,7 +86,7 @@ impl Settings {
             prefers_roles: false,
             has_network: true,
             disk_salt: 0,
-            scheduler: Scheduler::Ring,
+            scheduler: Scheduler::Rounds,
             cell_size: None,
             max_k: None,
             ample_slack: None,
@@ -107,21 +107,18 @@ impl Settings {
     }
 }
 
-/// Who gets each object next. All but `Ring` and `Rounds` are rivals, kept to be measured against: the cluster
+/// Who gets each object next. All but `Rounds` are rivals, kept to be measured against: the cluster
 /// file's `scheduler` says what they gain and lose, and `journal/sweep.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scheduler {
-    /// Parks requests for hot objects, and admits them in sorted batches, one cell after another.
+    /// Admits in rounds, each of which gives an object to one cell. The hottest objects tour the members.
     #[default]
-    Ring,
+    Rounds,
     Fifo,
     Naive,
     Backoff,
     Window,
-    /// Admits in rounds, each of which gives an object to one cell. The cluster file's `scheduler` says what it
-    /// gains and why it is off, and `journal/rounds.md`.
-    Rounds,
 }
 
 #[derive(Clone, Debug)]

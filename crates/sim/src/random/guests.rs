@@ -258,8 +258,7 @@ impl GuestRun {
             unseated.is_empty() || self.settings.limits.seats < 1 << 14,
             "a seat was lent again, of thousands"
         );
-        let has_bound =
-            matches!(self.settings.scheduler, Scheduler::Ring | Scheduler::Rounds | Scheduler::Fifo);
+        let has_bound = matches!(self.settings.scheduler, Scheduler::Rounds | Scheduler::Fifo);
         self.clients.collect(&mut self.world, |ended| {
             self.waiting.note(ended);
             let (ticket, node, outcome) = (ended.ticket, ended.node, ended.outcome);

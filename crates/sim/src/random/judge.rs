@@ -55,8 +55,7 @@ impl Judge<'_> {
         };
         assert!(allowed, "{outcome:?} with no excuse, for {ticket:?} on node {node}");
         // The rivals promise no bound.
-        if is_calm && matches!(self.settings.scheduler, Scheduler::Ring | Scheduler::Rounds | Scheduler::Fifo)
-        {
+        if is_calm && matches!(self.settings.scheduler, Scheduler::Rounds | Scheduler::Fifo) {
             // The bound holds afresh after each wait.
             let runs = if waits == 0 { runs } else { ended.most_runs_in_a_row };
             let retries = runs.saturating_sub(1).max(ended.trace.retries.into());

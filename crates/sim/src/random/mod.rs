@@ -52,7 +52,7 @@ mod twins;
 mod waiting;
 
 pub use chaos::Kind;
-pub use plan::{Severity, Skew, has_rounds};
+pub use plan::{Severity, Skew};
 pub use redis::{has_redis_clients, has_redis_collections};
 pub use space::wear;
 pub use traffic::has_procedures;

@@ -68,11 +68,6 @@ pub(super) fn has_more_waiters(seed: u64) -> bool {
     seed % 500 >= 400
 }
 
-/// Whether that seed schedules in rounds, unless it draws a rival.
-pub fn has_rounds(seed: u64) -> bool {
-    seed % 23 < 4
-}
-
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     let nodes = match rng.u32(..1000) {
         0 => 600,
@@ -111,9 +106,6 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     }
     settings.cache = !rng.one_in(6);
     settings.handoff = !rng.one_in(6);
-    if has_rounds(seed) {
-        settings.scheduler = Scheduler::Rounds;
-    }
     if rng.one_in(8) {
         settings.scheduler =
             rng.pick(&[Scheduler::Fifo, Scheduler::Naive, Scheduler::Backoff, Scheduler::Window]);

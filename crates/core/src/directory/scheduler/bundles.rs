@@ -1,4 +1,4 @@
-//! Long bodies that each want several contended objects. They keep off the ring, and go in *bundles*.
+//! Long bodies that each want several contended objects. They keep out of rounds, and go in *bundles*.
 //!
 //! Such a turn holds some objects while it queues for the rest. Let in a few at a time, as each wait queue has room, they
 //! form chains that grow with the backlog. So less gets done the more there is to do, and a backlog keeps itself up.
@@ -14,11 +14,11 @@ use super::layers::put_in_layers;
 use super::leaving::Leaving;
 use super::parked::Parked;
 use super::scales::Scales;
-use super::wait_queues::{LEAST_TURN, QueueEstimate, QueueEstimates, StopId};
+use super::wait_queues::{LEAST_TURN, QueueEstimate, QueueEstimates};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::client::Mode;
-use crate::types::messages::{Claim, Request, Ticket};
+use crate::types::messages::{Claim, Level, Request, Ticket};
 use crate::types::{ObjectId, Rare, Time};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -29,12 +29,18 @@ const NEARLY_OVER: u32 = 3;
 const LONGEST: u32 = 16;
 /// A knot stands still if none of its turns has ended for so many times what one should take.
 const STANDSTILL: u32 = 4;
-/// A knot's oldest request is overdue once it has waited so many times as long as others may overtake on the ring.
+/// A knot's oldest request is overdue once it has waited so many times as long as others may overtake in the line.
 const OVERDUE: u32 = 5;
 /// Each look goes over all that wait. So the next is this much later for each of their objects.
 const PAUSE_PER_CLAIM: Duration = Duration::from_micros(2);
+/// A bundle is for one *stop:* a site, or a part of one if there would be fewer than this.
+const STOPS: usize = 3;
+
+type StopId = usize;
 
 pub(super) struct Bundles {
+    /// By cell.
+    stop_of: Vec<StopId>,
     /// Oldest first.
     waiting: Vec<(StopId, Parked)>,
     /// The turns that are under way, with the objects that they write.
@@ -54,14 +60,19 @@ struct BundledTurns {
 }
 
 impl Bundles {
-    pub fn new() -> Bundles {
+    /// `sites` has each cell's. Below the root, all requests come from one.
+    pub fn new(sites: &[usize], level: Level) -> Bundles {
+        let sites = Vec::from_iter(sites.chunk_by(usize::eq).map(<[_]>::len));
+        let parts = STOPS.div_ceil(if level == Level::Root { sites.len() } else { 1 });
+        let stops_in = |(site, &cells)| (0..cells).map(move |cell| site * parts + cell * parts / cells);
+        let stop_of = sites.iter().enumerate().flat_map(stops_in).collect();
         let (waiting, turns, loads) = Default::default();
-        Bundles { waiting, turns, loads, next_look: Time::NEVER, paused_until: Time(0) }
+        Bundles { stop_of, waiting, turns, loads, next_look: Time::NEVER, paused_until: Time(0) }
     }
 
-    pub fn park(&mut self, stop: StopId, parked: Parked) {
+    pub fn park(&mut self, parked: Parked) {
         self.next_look = parked.since.max(self.paused_until);
-        self.waiting.push((stop, parked));
+        self.waiting.push((self.stop_of[usize::from(parked.request.ticket.cell)], parked));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Parked> {
@@ -80,7 +91,7 @@ impl Bundles {
     ) -> Vec<Ticket> {
         let mut withdrawn = Vec::new();
         for (_, parked) in self.waiting.extract_if(.., |(_, it)| tickets.contains(&it.request.ticket)) {
-            parked.under.inspect(|under| wait_queues.unpark(under.object));
+            parked.unpark(wait_queues);
             withdrawn.push(parked.request.ticket);
         }
         self.look_soon(now);
@@ -121,8 +132,8 @@ impl Bundles {
         put_in_layers(&mut bundles, |_| true);
         for parked in bundles {
             cx.reached(Rare::RequestGoesInBundle);
-            wait_queues.join(&parked.request, None, false, scales);
-            parked.under.inspect(|under| wait_queues.unpark(under.object));
+            wait_queues.join(&parked.request, None, false);
+            parked.unpark(wait_queues);
             leaving.push(parked);
         }
     }

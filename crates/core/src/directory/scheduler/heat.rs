@@ -1,4 +1,4 @@
-//! Which objects are written too often to be served in arrival order.
+//! Which objects are written too often to be served by one move in each round.
 //!
 //! Each has a leaky bucket in a small cache. Only the rate of requests fills it.
 

@@ -31,7 +31,7 @@ impl Leaving {
     }
 
     pub fn upcoming(&self) -> &[Claim] {
-        self.0.get(1).map_or(&[], |next| &next.request.claims)
+        self.0.get(3).map_or(&[], |next| &next.request.claims)
     }
 }
 
@@ -50,9 +50,7 @@ mod tests {
             ..Request::plain(Ticket { cell: 0, number }, NodeId(0), Vec::new())
         });
         let seniorities = requests.each_ref().map(|request| request.seniority(parked_at));
-        requests
-            .into_iter()
-            .for_each(|request| leaving.push(Parked::follower(parked_at, request.into(), false)));
+        requests.into_iter().for_each(|request| leaving.push(Parked::new(parked_at, request.into())));
         for (seniority, now) in seniorities.into_iter().zip([Time(2000), Time(3000)]) {
             let Released { request, .. } = leaving.pop(now).unwrap();
             assert!(request.seniority(now) == seniority, "it has become younger");

@@ -1,12 +1,11 @@
 //! Who has each object in the open round. An *owner* is one of the vertex's children: a site, a cell or a member.
 
-use crate::table::Map;
+use crate::table::ObjectMap;
 use crate::types::ObjectId;
 use crate::types::client::{Mode, Want};
 use crate::types::messages::{Claim, Level, Request};
 use crate::types::view::View;
 
-/// Neighbours have neighbouring numbers.
 pub(super) type OwnerId = u16;
 
 pub(in crate::directory) enum OwnerKind {
@@ -16,9 +15,11 @@ pub(in crate::directory) enum OwnerKind {
     Member,
 }
 
-/// An object has no owner while the round only reads it.
-#[derive(Default)]
-pub(super) struct Owners(Map<ObjectId, Option<OwnerId>>);
+pub(super) struct Owners {
+    kind: OwnerKind,
+    /// An object has no owner while the round only reads it.
+    objects: ObjectMap<Option<OwnerId>>,
+}
 
 impl OwnerKind {
     pub fn at(level: Level, view: &View) -> OwnerKind {
@@ -30,30 +31,35 @@ impl OwnerKind {
             Level::Root | Level::Site => OwnerKind::Cell,
         }
     }
+}
 
-    pub(super) fn owner_of(&self, request: &Request) -> OwnerId {
-        match self {
+impl Owners {
+    pub fn new(kind: OwnerKind) -> Owners {
+        Owners { kind, objects: ObjectMap::default() }
+    }
+
+    pub fn owner_of(&self, request: &Request) -> OwnerId {
+        match &self.kind {
             OwnerKind::Site(sites) => sites.get(usize::from(request.ticket.cell)).copied().unwrap_or(0),
             OwnerKind::Cell => request.ticket.cell,
             OwnerKind::Member => request.member.0,
         }
     }
-}
 
-impl Owners {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.objects.len()
     }
 
-    /// A table that a wide request has grown would make each later round dear.
     pub fn clear(&mut self) {
-        let used = self.0.len();
-        self.0.clear();
-        self.0.shrink_to(used * 4);
+        self.objects.clear();
+    }
+
+    pub fn prefetch(&self, claims: &[Claim]) {
+        claims.iter().for_each(|claim| self.objects.prefetch(claim.object));
     }
 
     pub fn bars(&self, owner: OwnerId, Want { object, mode }: Want) -> bool {
-        self.0.get(&object).is_some_and(|its| its.map_or(mode == Mode::Write, |its| its != owner))
+        self.objects.get(object).is_some_and(|its| its.map_or(mode == Mode::Write, |its| its != owner))
     }
 
     /// Returns an object for which a turn on these would wait for another of the round.
@@ -61,8 +67,8 @@ impl Owners {
         let mut shared = None;
         for claim in claims {
             let waits = match claim.mode {
-                Mode::Write => self.0.insert(claim.object, Some(owner)).is_some(),
-                Mode::Read => self.0.entry(claim.object).or_default().is_some(),
+                Mode::Write => self.objects.insert(claim.object, Some(owner)).is_some(),
+                Mode::Read => self.objects.get_or_insert_with(claim.object, || None).is_some(),
             };
             shared = shared.or(waits.then_some(claim.object));
         }

@@ -2,8 +2,8 @@
 //!
 //! A round is finished when its *awaited* turns are. Those are the ones that met another, so most turns cost no report.
 
-use super::owners::OwnerId;
 use super::scales::Scales;
+use super::tour::LAP;
 use super::wait_queues::{LEAST_TURN, QueueEstimates};
 use crate::context::Context;
 use crate::table::Map;
@@ -12,9 +12,8 @@ use crate::types::{Rare, Time};
 use std::collections::VecDeque;
 
 /// How many rounds may be unfinished. An object can move about so often between an admission and the news of its turn's end.
-const UNFINISHED: usize = 6;
-/// But their tours may not add up to more than a lap, or a request for a hot object would wait for several.
-const LAP: u32 = 1 << OwnerId::BITS;
+/// But their legs may not add up to more than a lap, or a request for a hot object would wait for several.
+const UNFINISHED: usize = 5;
 /// A round awaits all its hot turns, and others that have met one only while it awaits fewer than this.
 const FEW: u32 = 64;
 
@@ -26,7 +25,7 @@ pub(super) struct Pacing {
     first: u64,
     open: u64,
     /// The open round's, until it awaits somebody.
-    toured: u32,
+    toured: u64,
     /// Each with the number of its round.
     awaited: Map<Ticket, u64>,
     /// Since when the next round has waited, and for how many turns at first.
@@ -35,13 +34,13 @@ pub(super) struct Pacing {
 
 struct Round {
     awaited: u32,
-    /// How far its tour went.
-    toured: u32,
+    /// The length of its leg.
+    toured: u64,
 }
 
 impl Pacing {
     pub fn must_wait(&self) -> bool {
-        let toured = || self.rounds.iter().map(|round| round.toured).sum::<u32>();
+        let toured = || self.rounds.iter().map(|round| round.toured).sum::<u64>();
         self.rounds.len() >= UNFINISHED || self.rounds.len() > 1 && toured() >= LAP
     }
 
@@ -79,9 +78,9 @@ impl Pacing {
         (self.open, self.toured) = (self.first + self.rounds.len() as u64, 0);
     }
 
-    /// The open round's tour begins at one owner, and ends with the other.
-    pub fn note_tour(&mut self, first: OwnerId, last: OwnerId) {
-        self.toured = u32::from(last.wrapping_sub(first)) + 1;
+    /// How far the tour goes in the open round.
+    pub fn note_leg(&mut self, length: u64) {
+        self.toured = length;
     }
 
     pub fn awaits_few(&self) -> bool {

@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::types::Incarnation;
-use crate::types::settings::Timing;
 
 const CELLS: u16 = 24;
 /// What the hubs let in at a time.
@@ -31,9 +30,8 @@ struct Root {
 }
 
 impl Root {
-    fn new(widest_rtt_ms: u64) -> Root {
-        let mut settings = Settings::new(NodeId(0), Vec::new());
-        settings.timing = Timing { widest_rtt: Duration::from_millis(widest_rtt_ms), ..settings.timing };
+    fn new() -> Root {
+        let settings = Settings::new(NodeId(0), Vec::new());
         Root {
             scheduler: TourScheduler::new(
                 &settings,
@@ -127,32 +125,17 @@ impl Request {
 
 #[test]
 fn a_backlog_at_the_root_does_not_make_it_count_more_turns() {
-    let mut root = Root::new(4);
+    let mut root = Root::new();
     let (calm, behind) = (root.run_for(1, 1), root.run_for(3, 2));
     assert!(calm > 0.0 && behind <= calm, "it counted {calm} of the turns, and then {behind}");
 }
 
 #[test]
 fn the_flat_job_comes_back_by_itself_after_the_root_has_fallen_behind() {
-    let mut root = Root::new(4);
+    let mut root = Root::new();
     for (seconds, slowness, is_behind) in [(1, 1, false), (2, 2, true), (5, 1, false)] {
         root.run_for(seconds, slowness);
         let waiting = root.due() - root.offered;
         assert_eq!(waiting > 1000, is_behind, "{waiting} requests wait at {:?}", root.cx.now);
-    }
-}
-
-/// There two or three writers make a queue long, and a sample would find too few of those.
-#[test]
-fn between_distant_sites_a_turn_that_meets_another_is_counted_on_all_its_objects() {
-    for (widest_rtt_ms, is_counted) in [(4, false), (50, true), (80, true)] {
-        let Root { mut cx, mut scheduler, .. } = Root::new(widest_rtt_ms);
-        let sampled = (0..1000).map(|number| (number, [number, number + 1000]));
-        for (number, objects) in sampled.chain([(1000, [0, 5000])]) {
-            let claims = objects.map(|id| Claim { object: ObjectId(id), mode: Mode::Write, hot: false });
-            let request = Request::plain(Ticket { cell: 0, number }, NodeId(0), claims.into());
-            scheduler.offer(&mut cx, request.into(), false);
-        }
-        assert_eq!(scheduler.is_wanted(ObjectId(5000)), is_counted, "at {widest_rtt_ms} ms");
     }
 }

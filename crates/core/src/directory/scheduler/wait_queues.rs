@@ -12,21 +12,15 @@ use std::time::Duration;
 pub(super) const LEAST_TURN: Duration = Duration::from_micros(30);
 /// A body of this length costs more than moving its objects within a cell.
 const LONG_BODY_US: u32 = 1000;
-/// A turn that wants a hot object keeps its others for a lap. So many on one of those hold it all the time. Unless it is
-/// then hot too, the followers' other objects link all work into one convoy. So the later a lap, the more is sorted.
-const LONG_TOURING_QUEUE: u32 = 3;
-/// So many turns and parked requests make an object hot, where it goes in rounds.
+/// So many turns and parked requests make an object hot.
 const BUSY: u32 = 6;
 /// A body of less than this costs less than a handoff.
 const SHORT_BODY: Duration = Duration::from_micros(250);
 /// Counting a turn costs table entries and a message, so of those with no hot object only a *sample* is counted: up to
 /// this many under way. Whoever meets one is counted too, which finds the objects that have queues though they are seldom written.
 const SAMPLE: usize = 128;
-/// In rounds, any counted turn opens entries for all its objects while fewer than this are under way.
+/// Any counted turn opens entries for all its objects while fewer than this are under way.
 const WATCHED: usize = 512;
-
-/// An index into the ring's stops.
-pub(super) type StopId = usize;
 
 #[derive(Default)]
 pub(super) struct QueueEstimates {
@@ -37,22 +31,19 @@ pub(super) struct QueueEstimates {
     cold_turns: usize,
     /// Of the turns that do. They stand in for an object's own, until one of those has been timed.
     hot_bodies: Bodies,
-    /// The ring needs every object of such a turn, to find its followers.
-    watches_hot_turns: bool,
+    late_turns: usize,
 }
 
 #[derive(Default)]
 pub(super) struct QueueEstimate {
     all: Count,
     /// Turns that want a hot object, this one or another.
-    touring: Count,
-    /// Turns that the ring has given up waiting for, or that are at slow members.
+    hot: Count,
+    /// Turns that rounds have given up waiting for, or that are at slow members.
     late: Count,
     pub parked: u32,
     /// Whose turn joined last.
     last: NodeId,
-    /// The first stop that the ring has passed over for want of room here. It is served before any other.
-    pub resume_at: Option<StopId>,
     overtaking: Option<Overtaking>,
     bodies: Bodies,
 }
@@ -81,15 +72,11 @@ struct Count {
 
 struct CountedTurn {
     claims: SmallVec<[Claim; 8]>,
-    is_touring: bool,
+    is_hot: bool,
     is_late: bool,
 }
 
 impl QueueEstimates {
-    pub fn new(watches_hot_turns: bool) -> QueueEstimates {
-        QueueEstimates { watches_hot_turns, ..QueueEstimates::default() }
-    }
-
     pub fn prefetch(&self, claims: &[Claim]) {
         claims.iter().for_each(|claim| self.queues.prefetch(claim.object));
     }
@@ -108,10 +95,14 @@ impl QueueEstimates {
         LEAST_TURN * self.turns.len() as u32
     }
 
-    /// How long the bodies in one wait queue may take. A queue must hold a lap of them, and the more is under way, the
-    /// longer a lap is.
+    /// How long the bodies in one wait queue may take. A queue must hold all unfinished rounds' turns, and the more is
+    /// under way, the longer those take.
     pub fn most_work(&self, scales: &Scales) -> Duration {
         scales.work + self.least_work() / 4
+    }
+
+    pub fn has_late_turns(&self) -> bool {
+        self.late_turns > 0
     }
 
     pub fn get(&self, object: ObjectId) -> Option<&QueueEstimate> {
@@ -144,17 +135,14 @@ impl QueueEstimates {
     ///
     /// One that has merely met somebody is counted only where others are. If it opened entries for its other objects,
     /// the count would spread to ever more turns as they took longer, and a backlog would make each request dearer.
-    /// Only between distant sites is that worth its price.
-    pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool, scales: &Scales) {
-        let is_watched = match self.watches_hot_turns {
-            true => request.wants_hot_object() || under.is_some() || !scales.is_sample_enough(),
-            false => self.turns.len() < WATCHED,
-        };
+    pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool) {
         let mut claims = SmallVec::<[Claim; 8]>::from_slice(&request.claims);
-        if !(is_watched || is_late || self.samples(request)) {
-            claims.retain(|claim| under == Some(claim.object) || self.queues.get(claim.object).is_some());
+        if !(self.turns.len() < WATCHED || is_late || self.samples(request)) {
+            claims.retain(|claim| {
+                claim.hot || under == Some(claim.object) || self.queues.get(claim.object).is_some()
+            });
         }
-        let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late };
+        let turn = CountedTurn { claims, is_hot: request.wants_hot_object(), is_late };
         for claim in &turn.claims {
             let queue = self.queues.get_or_insert_with(claim.object, QueueEstimate::default);
             queue.count(claim.mode, &turn, 1);
@@ -163,14 +151,15 @@ impl QueueEstimates {
                 *lead = lead.saturating_add_signed(if under == Some(claim.object) { -1 } else { 1 });
             }
         }
-        self.cold_turns += usize::from(!turn.is_touring);
+        self.late_turns += usize::from(is_late);
+        self.cold_turns += usize::from(!turn.is_hot);
         self.turns.insert(request.ticket, turn);
     }
 
     /// Of a counted turn that was not late so far.
     pub fn make_late(&mut self, ticket: Ticket) {
-        let turn = self.turns.get_mut(&ticket).expect("the ring waits only for counted turns");
-        turn.is_late = true;
+        let turn = self.turns.get_mut(&ticket).expect("rounds wait only for counted turns");
+        (turn.is_late, self.late_turns) = (true, self.late_turns + 1);
         for claim in turn.claims.clone() {
             self.change(claim.object, |queue| queue.late.add(claim.mode, 1));
         }
@@ -179,8 +168,9 @@ impl QueueEstimates {
     /// `body` is `None` if the turn never took place.
     pub fn leave(&mut self, ticket: Ticket, body: Option<Duration>) {
         let Some(turn) = self.turns.remove(&ticket) else { return };
-        self.cold_turns -= usize::from(!turn.is_touring);
-        body.filter(|_| turn.is_touring).inspect(|&body| self.hot_bodies.note(body));
+        self.late_turns -= usize::from(turn.is_late);
+        self.cold_turns -= usize::from(!turn.is_hot);
+        body.filter(|_| turn.is_hot).inspect(|&body| self.hot_bodies.note(body));
         for claim in &turn.claims {
             self.change(claim.object, |queue| {
                 queue.count(claim.mode, &turn, -1);
@@ -199,11 +189,6 @@ impl QueueEstimates {
 }
 
 impl QueueEstimate {
-    /// Whether a newcomer would wait for a turn that wants a hot object.
-    pub fn is_on_tour(&self, mode: Mode) -> bool {
-        self.touring.conflicts_with(mode)
-    }
-
     /// Whether a newcomer would wait for anybody, or be waited for. One turn of its own member's does not count: each step
     /// of a body that discovers objects meets the last.
     pub fn is_contended(&self, mode: Mode, member: NodeId) -> bool {
@@ -217,7 +202,7 @@ impl QueueEstimate {
 
     /// Whether it has a writer that wants no hot object.
     pub fn has_cold_writer(&self) -> bool {
-        self.all.writers > self.touring.writers
+        self.all.writers > self.hot.writers
     }
 
     pub fn is_late(&self, mode: Mode) -> bool {
@@ -244,10 +229,6 @@ impl QueueEstimate {
     /// Whether they are long, and usually take this long too.
     pub fn has_bodies_of(&self, least: Duration) -> bool {
         self.bodies.are_long == Some(true) && self.body() >= least
-    }
-
-    pub fn is_long(&self, scales: &Scales) -> bool {
-        self.all.writers >= scales.long_queue || self.touring.writers >= LONG_TOURING_QUEUE
     }
 
     /// Whether a newcomer must wait outside. Those that have found it full go first, when there is room again.
@@ -281,7 +262,7 @@ impl QueueEstimate {
 
     fn count(&mut self, mode: Mode, turn: &CountedTurn, change: i32) {
         self.all.add(mode, change);
-        self.touring.add(mode, change * i32::from(turn.is_touring));
+        self.hot.add(mode, change * i32::from(turn.is_hot));
         self.late.add(mode, change * i32::from(turn.is_late));
     }
 }

@@ -37,8 +37,6 @@ const SLOT_BYTES: usize = 100;
 pub(super) struct ObjectTable {
     /// By which objects leave.
     pub flow_control: FlowControl,
-    /// How often a turn that wants nothing hot, of any cell, has found a wait queue here.
-    pub meetings: u64,
     cell: CellId,
     index: Table<SlabIndex>,
     slots: Slab<Slot>,
@@ -91,7 +89,6 @@ impl ObjectTable {
     pub fn new(flow_control: FlowControl, cell: CellId) -> ObjectTable {
         ObjectTable {
             flow_control,
-            meetings: 0,
             cell,
             index: Table::default(),
             slots: Slab::default(),
@@ -163,7 +160,6 @@ impl ObjectTable {
         let slot = &mut self.slots[lock.slot];
         slot.reach = slot.reach.max(Some(mode));
         slot.used = true;
-        self.meetings += u64::from(!hot && !slot.queue.is_empty());
         slot.queue.push(QueueEntry::Turn { number, mode });
         // Otherwise nothing can happen until it arrives.
         if slot.is_here() || self.arrivals.contains_key(&(object, number)) {
@@ -182,7 +178,6 @@ impl ObjectTable {
         }
         // Having waited in one wait queue, it does not also wait for a packet: such waits add up along a chain.
         let hot = delivery.hot || !slot.queue.is_empty();
-        self.meetings += u64::from(hot && !delivery.hot);
         slot.reach = None;
         slot.queue.push(QueueEntry::Give(Delivery { hot, ..delivery }));
         self.mark_ready(object);

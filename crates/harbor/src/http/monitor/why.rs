@@ -101,7 +101,7 @@ impl Why {
         };
         story.extend(queue("Having a turn", |waiter| waiter.running));
         story.extend(queue("In the wait queue", |waiter| !waiter.running && !waiter.parked));
-        story.extend(queue("Parked until the ring comes by", |waiter| waiter.parked));
+        story.extend(queue("Parked until a round takes them", |waiter| waiter.parked));
         if self.waiting.is_empty() {
             story.push("Nobody waits for it.".to_owned());
         }
@@ -180,7 +180,7 @@ mod tests {
                 "\"berth:7\" is in use on node 4, in the cell of hub 3.",
                 "Having a turn: 1 transaction, for up to 30 ms, from node 4.",
                 "In the wait queue: 1 transaction, for up to 12 ms, from node 5.",
-                "Parked until the ring comes by: 2 transactions, for up to 1.5 s, from nodes 8, 9.",
+                "Parked until a round takes them: 2 transactions, for up to 1.5 s, from nodes 8, 9.",
                 "No answer came from node 6, so this may not be all.",
             ]
         );

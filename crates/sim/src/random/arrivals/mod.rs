@@ -60,9 +60,6 @@ impl Arrivals {
     pub fn new(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Arrivals {
         let rng = &mut Rng::with_seed(crate::object_id(seed).0);
         let mut setup = cluster(rng).seed(seed);
-        if super::has_rounds(seed) {
-            setup.settings.scheduler = harbor_core::settings::Scheduler::Rounds;
-        }
         adjust(&mut setup);
         let story = Story::with(setup.clone());
         let (start, nodes) = (story.now(), story.nodes());

@@ -86,8 +86,7 @@ impl Redis {
             )
         };
         let idle = Rc::new(RefCell::new((0..clients).map(client).collect()));
-        let bounds_retries =
-            matches!(setup.settings.scheduler, Scheduler::Ring | Scheduler::Rounds | Scheduler::Fifo);
+        let bounds_retries = matches!(setup.settings.scheduler, Scheduler::Rounds | Scheduler::Fifo);
         let large = has_large.then(|| Large::new(runtime.handle(), setup.seed, rng.fork()));
         Some(Redis { large, rng, runtime, habits, orders, history, idle, clients, bounds_retries })
     }

@@ -1,0 +1,164 @@
+//! The *line:* the parked requests that are not on the tour. Each goes in the first round that it fits, the oldest first.
+
+use super::owners::{OwnerId, Owners};
+use super::parked::Parked;
+use super::scales::Scales;
+use super::wait_queues::QueueEstimates;
+use crate::table::{Map, Set};
+use crate::types::client::{Mode, Want};
+use crate::types::messages::{Claim, Ticket};
+use crate::types::{ObjectId, Time, prefetch};
+
+/// Oldest first.
+#[derive(Default)]
+pub(super) struct Line(Vec<Candidate>);
+
+/// It has what a round needs to pass a request over, since the request itself is seldom in the cache.
+struct Candidate {
+    parked: Parked,
+    owner: OwnerId,
+    /// What it last did not fit for, and probably will not again.
+    barred_by: Option<Want>,
+}
+
+/// A round that is being filled.
+struct Filling<'a> {
+    owners: &'a mut Owners,
+    /// How many more may go, of those that are parked under each object.
+    allowances: Map<ObjectId, usize>,
+    wait_queues: &'a mut QueueEstimates,
+}
+
+impl Line {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Parked> {
+        self.0.iter().map(|candidate| &candidate.parked)
+    }
+
+    /// For one that is no older than any here.
+    pub fn push(&mut self, parked: Parked, owners: &Owners) {
+        self.0.push(Candidate { owner: owners.owner_of(&parked.request), barred_by: parked.under, parked });
+    }
+
+    pub fn merge(&mut self, others: Vec<Parked>, owners: &Owners) {
+        if !others.is_empty() {
+            others.into_iter().for_each(|parked| self.push(parked, owners));
+            self.0.sort_by_key(|candidate| candidate.parked.since);
+        }
+    }
+
+    pub fn withdraw(&mut self, tickets: &Set<Ticket>) -> impl Iterator<Item = Parked> {
+        self.0.extract_if(.., |it| tickets.contains(&it.parked.request.ticket)).map(|it| it.parked)
+    }
+
+    /// Adds to a round that has only the tour's `leg`. Those that are overdue go even if the tour wants their objects.
+    pub fn fill(
+        &mut self,
+        now: Time,
+        leg: &mut Vec<Parked>,
+        owners: &mut Owners,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+    ) {
+        let mut filling =
+            Filling { owners, allowances: self.allowances(now, wait_queues, scales), wait_queues };
+        let overdue = self.0.partition_point(|it| now - it.parked.since >= scales.overtaking);
+        let mut goes = Vec::from_iter((0..overdue).map(|place| filling.take_first(&mut self.0[place..])));
+        for Parked { request, .. } in &*leg {
+            filling.owners.enter(filling.owners.owner_of(request), &request.claims);
+        }
+        goes.extend((overdue..self.0.len()).map(|place| filling.take_first(&mut self.0[place..])));
+        let mut goes = goes.into_iter();
+        leg.extend(self.0.extract_if(.., |_| goes.next() == Some(true)).map(|it| it.parked));
+    }
+
+    fn allowances(
+        &self,
+        now: Time,
+        wait_queues: &mut QueueEstimates,
+        scales: &Scales,
+    ) -> Map<ObjectId, usize> {
+        // Readers do not pass a writer that must wait, or late ones could keep the queue full for it for ever.
+        let (mut modes, most_work) = (Map::default(), wait_queues.most_work(scales));
+        for Want { object, mode } in self.iter().filter_map(|parked| parked.under) {
+            modes.entry(object).and_modify(|most: &mut Mode| *most = mode.max(*most)).or_insert(mode);
+        }
+        let allowance = |(object, mode)| {
+            let queue = wait_queues.of_parked(object);
+            let most = match mode {
+                Mode::Write => scales.work.div_duration_f32(queue.body()).ceil() as usize,
+                Mode::Read => usize::MAX,
+            };
+            (object, queue.room(now, mode, most_work, scales.overtaking).min(most))
+        };
+        modes.into_iter().map(allowance).collect()
+    }
+}
+
+impl Filling<'_> {
+    /// Returns whether the first of these has joined the round.
+    fn take_first(&mut self, candidates: &mut [Candidate]) -> bool {
+        let request = |ahead: usize| candidates.get(ahead).map(|it| &*it.parked.request);
+        request(12).inspect(|&request| prefetch::whole(request));
+        request(8).inspect(|request| prefetch::element(&request.claims, 0));
+        request(4).inspect(|request| self.owners.prefetch(&request.claims));
+        let Candidate { parked, owner, barred_by } = &mut candidates[0];
+        if barred_by.is_some_and(|want| self.owners.bars(*owner, want)) {
+            return false;
+        }
+        let allowance = parked.under.and_then(|under| self.allowances.get_mut(&under.object));
+        if allowance.as_deref() == Some(&0) {
+            return false;
+        }
+        *barred_by = parked.request.claims.iter().map(Claim::want).find(|&it| self.owners.bars(*owner, it));
+        if barred_by.is_some() || parked.move_to_late_object(self.wait_queues) {
+            return false;
+        }
+        allowance.into_iter().for_each(|allowance| *allowance -= 1);
+        self.owners.enter(*owner, &parked.request.claims);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::scheduler::OwnerKind;
+    use crate::types::NodeId;
+    use crate::types::messages::{Level, Request};
+    use crate::types::settings::Timing;
+
+    /// Each ask is a cell and its objects. The first `touring` are the leg. Returns the numbers of those that go.
+    fn round_at(now: Time, touring: usize, asks: &[(u16, &[u64])]) -> Vec<u64> {
+        let mut asks = (0..).zip(asks).map(|(number, &(cell, objects))| {
+            let claims =
+                objects.iter().map(|&id| Claim { object: ObjectId(id), mode: Mode::Write, hot: false });
+            Parked::new(
+                Time(0),
+                Request::plain(Ticket { cell, number }, NodeId(cell), claims.collect()).into(),
+            )
+        });
+        let (mut line, mut owners) = (Line::default(), Owners::new(OwnerKind::Cell));
+        let mut round = Vec::from_iter(asks.by_ref().take(touring));
+        line.merge(asks.collect(), &owners);
+        let scales = Scales::new(&Timing::default(), Level::Root);
+        line.fill(now, &mut round, &mut owners, &mut QueueEstimates::default(), &scales);
+        round.iter().map(|parked| parked.request.ticket.number).collect()
+    }
+
+    #[test]
+    fn a_round_gives_each_object_to_the_cell_of_its_oldest_request_that_fits() {
+        let asks: [(_, &[_]); 5] = [(3, &[1, 2]), (1, &[2, 3]), (2, &[3]), (3, &[1]), (1, &[3])];
+        assert_eq!(round_at(Time(0), 0, &asks), [0, 2, 3]);
+    }
+
+    #[test]
+    fn the_tour_keeps_its_objects_from_all_but_the_overdue() {
+        let asks: [(_, &[_]); 3] = [(0, &[1]), (5, &[1]), (0, &[1])];
+        assert_eq!(round_at(Time(0), 1, &asks), [0, 2]);
+        assert_eq!(round_at(Time(2_000_000), 1, &asks), [0, 1]);
+    }
+}
