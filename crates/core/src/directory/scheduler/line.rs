@@ -3,11 +3,16 @@
 use super::owners::{OwnerId, Owners};
 use super::parked::Parked;
 use super::scales::Scales;
+use super::tour::Leg;
 use super::wait_queues::QueueEstimates;
 use crate::table::{Map, Set};
 use crate::types::client::{Mode, Want};
 use crate::types::messages::{Claim, Ticket};
 use crate::types::{ObjectId, Time, prefetch};
+
+/// The tour may have a hot object in every round. So a request shares that with the tour, once it has waited so many
+/// times as long as a full wait queue takes. It was parked before the object was seen to be hot.
+const SHARES_AFTER: u32 = 2;
 
 /// Oldest first.
 #[derive(Default)]
@@ -54,25 +59,28 @@ impl Line {
         self.0.extract_if(.., |it| tickets.contains(&it.parked.request.ticket)).map(|it| it.parked)
     }
 
-    /// Adds to a round that has only the tour's `leg`. Those that are overdue go even if the tour wants their objects.
+    /// Takes out those that go in a round which so far has only the tour's `leg`. The overdue need not fit beside that.
     pub fn fill(
         &mut self,
         now: Time,
-        leg: &mut Vec<Parked>,
+        leg: &Leg,
         owners: &mut Owners,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
-    ) {
-        let mut filling =
-            Filling { owners, allowances: self.allowances(now, wait_queues, scales), wait_queues };
-        let overdue = self.0.partition_point(|it| now - it.parked.since >= scales.overtaking);
-        let mut goes = Vec::from_iter((0..overdue).map(|place| filling.take_first(&mut self.0[place..])));
-        for Parked { request, .. } in &*leg {
+    ) -> Vec<Parked> {
+        let older_than = |age| self.0.partition_point(|it| now - it.parked.since >= age);
+        let (overdue, sharers) = (older_than(scales.overtaking), older_than(scales.work * SHARES_AFTER));
+        let allowances = self.allowances(now, wait_queues, scales);
+        let (mut filling, mut goes) = (Filling { owners, allowances, wait_queues }, Vec::new());
+        goes.extend((0..overdue).map(|place| filling.take_first(&mut self.0[place..], |_| false)));
+        for Parked { request, .. } in &leg.going {
             filling.owners.enter(filling.owners.owner_of(request), &request.claims);
         }
-        goes.extend((overdue..self.0.len()).map(|place| filling.take_first(&mut self.0[place..])));
+        for place in overdue..self.0.len() {
+            goes.push(filling.take_first(&mut self.0[place..], |object| place < sharers && leg.has(object)));
+        }
         let mut goes = goes.into_iter();
-        leg.extend(self.0.extract_if(.., |_| goes.next() == Some(true)).map(|it| it.parked));
+        self.0.extract_if(.., |_| goes.next() == Some(true)).map(|it| it.parked).collect()
     }
 
     fn allowances(
@@ -100,20 +108,21 @@ impl Line {
 
 impl Filling<'_> {
     /// Returns whether the first of these has joined the round.
-    fn take_first(&mut self, candidates: &mut [Candidate]) -> bool {
+    fn take_first(&mut self, candidates: &mut [Candidate], shares: impl Fn(ObjectId) -> bool) -> bool {
         let request = |ahead: usize| candidates.get(ahead).map(|it| &*it.parked.request);
         request(12).inspect(|&request| prefetch::whole(request));
         request(8).inspect(|request| prefetch::element(&request.claims, 0));
         request(4).inspect(|request| self.owners.prefetch(&request.claims));
         let Candidate { parked, owner, barred_by } = &mut candidates[0];
-        if barred_by.is_some_and(|want| self.owners.bars(*owner, want)) {
+        let bars = |want: &Want| self.owners.bars(*owner, *want) && !shares(want.object);
+        if barred_by.as_ref().is_some_and(bars) {
             return false;
         }
         let allowance = parked.under.and_then(|under| self.allowances.get_mut(&under.object));
         if allowance.as_deref() == Some(&0) {
             return false;
         }
-        *barred_by = parked.request.claims.iter().map(Claim::want).find(|&it| self.owners.bars(*owner, it));
+        *barred_by = parked.request.claims.iter().map(Claim::want).find(bars);
         if barred_by.is_some() || parked.move_to_late_object(self.wait_queues) {
             return false;
         }
@@ -142,11 +151,12 @@ mod tests {
             )
         });
         let (mut line, mut owners) = (Line::default(), Owners::new(OwnerKind::Cell));
-        let mut round = Vec::from_iter(asks.by_ref().take(touring));
+        let mut leg = Leg::default();
+        leg.going.extend(asks.by_ref().take(touring));
         line.merge(asks.collect(), &owners);
         let scales = Scales::new(&Timing::default(), Level::Root);
-        line.fill(now, &mut round, &mut owners, &mut QueueEstimates::default(), &scales);
-        round.iter().map(|parked| parked.request.ticket.number).collect()
+        let others = line.fill(now, &leg, &mut owners, &mut QueueEstimates::default(), &scales);
+        leg.going.iter().chain(&others).map(|parked| parked.request.ticket.number).collect()
     }
 
     #[test]

@@ -97,6 +97,11 @@ impl Pacing {
         self.awaited.insert(ticket, self.open);
     }
 
+    pub fn await_only(&mut self, is_awaited: impl Fn(Ticket) -> bool) {
+        let others = Vec::from_iter(self.awaited.keys().copied().filter(|&ticket| !is_awaited(ticket)));
+        others.into_iter().for_each(|ticket| self.turn_ended(ticket));
+    }
+
     pub fn turn_ended(&mut self, ticket: Ticket) {
         let Some(round) = self.awaited.remove(&ticket) else { return };
         self.rounds[(round - self.first) as usize].awaited -= 1;

@@ -119,6 +119,11 @@ impl Tour {
 }
 
 impl Leg {
+    /// Whether it writes that hot object.
+    pub fn has(&self, object: ObjectId) -> bool {
+        self.ends.contains_key(&object)
+    }
+
     /// Returns those of one member's requests that wait for the next lap.
     fn visit(
         &mut self,

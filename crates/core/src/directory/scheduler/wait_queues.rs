@@ -165,18 +165,28 @@ impl QueueEstimates {
         }
     }
 
-    /// `body` is `None` if the turn never took place.
-    pub fn leave(&mut self, ticket: Ticket, body: Option<Duration>) {
-        let Some(turn) = self.turns.remove(&ticket) else { return };
+    /// `body` is `None` if the turn never took place. Returns whether it shows that an object sets no pace after all.
+    pub fn leave(&mut self, ticket: Ticket, body: Option<Duration>, scales: &Scales) -> bool {
+        let Some(turn) = self.turns.remove(&ticket) else { return false };
         self.late_turns -= usize::from(turn.is_late);
         self.cold_turns -= usize::from(!turn.is_hot);
         body.filter(|_| turn.is_hot).inspect(|&body| self.hot_bodies.note(body));
+        let mut shows = false;
         for claim in &turn.claims {
             self.change(claim.object, |queue| {
+                let set_pace = queue.sets_pace(scales);
                 queue.count(claim.mode, &turn, -1);
                 body.filter(|_| claim.mode == Mode::Write).inspect(|&body| queue.bodies.note(body));
+                shows |= set_pace && !queue.sets_pace(scales);
             });
         }
+        shows
+    }
+
+    /// Whether all the objects of a counted turn [do](QueueEstimate::sets_pace).
+    pub fn sets_pace(&self, ticket: Ticket, scales: &Scales) -> bool {
+        let mut queues = self.turns[&ticket].claims.iter().filter_map(|claim| self.get(claim.object));
+        queues.all(|queue| queue.sets_pace(scales))
     }
 
     fn change(&mut self, object: ObjectId, change: impl FnOnce(&mut QueueEstimate)) {
