@@ -45,8 +45,8 @@ impl Hub {
         self.turns.begin_extension(cx, number, grant);
         self.gate.note_extended(Ticket { cell: self.cell, number: grant.turn });
         match self.gate.arrive_as_extension(cx, request, |claim| self.table.covers(claim)) {
+            Some(Decision::Admit(admission)) => self.admit(cx, admission),
             Some(Decision::Climb(request)) => self.parent.send_up(cx, Up::Extension(request)),
-            Some(decision) => self.carry_out(cx, decision),
             None => self.withdraw(cx, number),
         }
     }

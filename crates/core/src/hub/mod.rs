@@ -275,7 +275,6 @@ impl Hub {
         match message {
             Down::Admit(mut admission) => {
                 self.gate.note_admitted_above(&mut admission);
-                self.admission_queue.note_admitted_above(cx.now, &admission);
                 self.admit(cx, admission);
             }
             Down::Withdrawn(ticket) => {

@@ -93,10 +93,9 @@ impl Hub {
         }
     }
 
-    pub(super) fn carry_out(&mut self, cx: &mut Context, decision: Decision) {
+    fn carry_out(&mut self, cx: &mut Context, decision: Decision) {
         match decision {
             Decision::Admit(admission) => self.admit(cx, admission),
-            Decision::Defer => {}
             Decision::Climb(request) => self.parent.send_up(cx, Up::Request(request)),
         }
     }

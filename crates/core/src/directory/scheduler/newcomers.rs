@@ -12,10 +12,8 @@ pub(super) enum Ruling {
     Uncounted,
     /// It waits for the tour, under that hot object.
     Tour(ObjectId),
-    /// It waits in the line, under an object that is hot or full.
-    Line(ObjectId),
-    /// It waits there only for a round that it fits. With the object that barred it, if others are counted for that.
-    NextRound(Option<ObjectId>),
+    /// It waits in the line: under that object, or else only for a round that it fits.
+    Line(Option<ObjectId>),
 }
 
 /// A reason to park. A request is parked under the object with the greatest.
@@ -59,11 +57,7 @@ impl TourScheduler {
             // Long bodies gain nothing by going at once, and may belong in a bundle. And nobody takes an object off its tour.
             let must_wait = is_full || has_long_bodies || touring.is_some() && rounds.has_tour();
             if must_wait || !fits && !rounds.open_at_once(cx) {
-                return match touring {
-                    Some(object) => Ruling::Tour(object),
-                    None if is_full || is_hot => Ruling::Line(object),
-                    None => Ruling::NextRound((demand > 0).then_some(object)),
-                };
+                return touring.map_or(Ruling::Line((is_hot || demand > 0).then_some(object)), Ruling::Tour);
             }
         }
         let shared = rounds.enter(cx.now, request);

@@ -101,7 +101,7 @@ impl Root {
         match self.scheduler.offer(&mut self.cx, request, false) {
             Offer::Admit(_) => self.turns.push_back((self.cx.now + TURN, ticket, true)),
             Offer::Uncounted(_) => self.turns.push_back((self.cx.now + TURN, ticket, false)),
-            Offer::Parked | Offer::Deferred => {}
+            Offer::Parked => {}
         }
     }
 }

@@ -80,7 +80,7 @@ impl Vertex {
             self.carry_out(cx, decision);
             has_released = true;
         }
-        // A round is admitted only just before its hot objects come.
+        // A batch is admitted only just before its hot objects come.
         if has_released {
             self.fork.hurry(cx);
         }
@@ -157,10 +157,10 @@ impl Vertex {
         self.quota.spend(cx, request.claims.len());
         let ticket = request.ticket;
         match self.gate.arrive_as_extension(cx, request, |claim| self.fork.arrows.covers(claim)) {
+            Some(Decision::Admit(admission)) => self.fork.admit(cx, admission),
             Some(Decision::Climb(request)) => {
                 self.parent.expect("the root covers everything").send_up(cx, Up::Extension(request))
             }
-            Some(decision) => self.carry_out(cx, decision),
             None => self.fork.tell(cx, ticket, Down::Withdrawn(ticket)),
         }
     }
@@ -168,7 +168,6 @@ impl Vertex {
     fn carry_out(&mut self, cx: &mut Context, decision: Decision) {
         match decision {
             Decision::Admit(admission) => self.fork.admit(cx, admission),
-            Decision::Defer => {}
             Decision::Climb(request) => {
                 self.parent.expect("the root covers everything").send_up(cx, Up::Request(request))
             }

@@ -85,8 +85,6 @@ pub(crate) struct Admission {
     pub counted_by: Option<Level>,
     /// Whether it holds the priority token, so that writers of these objects must climb to the root.
     pub reserved: bool,
-    /// If not, the time that it took to come tells its hub how quick the cluster is.
-    pub was_parked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +93,7 @@ pub(crate) enum Down {
     /// The request queued for the priority token, and its transaction has ended meanwhile. Or it is an extension,
     /// and others want its objects.
     Withdrawn(Ticket),
-    /// The request must wait for more than a round. Meanwhile it takes no room in its hub's window.
+    /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
     Held(Ticket),
     /// Give up the object, and every copy of it.
     Give(ObjectId, Delivery),
