@@ -76,8 +76,12 @@ impl Line {
         for Parked { request, .. } in &leg.going {
             filling.owners.enter(filling.owners.owner_of(request), &request.claims);
         }
+        let touring = if sharers > overdue { leg.objects() } else { Set::default() };
         for place in overdue..self.0.len() {
-            goes.push(filling.take_first(&mut self.0[place..], |object| place < sharers && leg.has(object)));
+            goes.push(
+                filling
+                    .take_first(&mut self.0[place..], |object| place < sharers && touring.contains(&object)),
+            );
         }
         let mut goes = goes.into_iter();
         self.0.extract_if(.., |_| goes.next() == Some(true)).map(|it| it.parked).collect()

@@ -55,7 +55,7 @@ impl TourScheduler {
         if let Some(Obstacle { is_full, is_hot, demand, object }) = greatest.filter(|_| may_park) {
             let touring = hottest.map(|(_, object)| object).filter(|&it| !has_long_bodies && sets_pace(it));
             // Long bodies gain nothing by going at once, and may belong in a bundle. And nobody takes an object off its tour.
-            let must_wait = is_full || has_long_bodies || touring.is_some() && rounds.has_tour();
+            let must_wait = is_full || has_long_bodies || touring.is_some();
             if must_wait || !fits && !rounds.open_at_once(cx) {
                 return touring.map_or(Ruling::Line((is_hot || demand > 0).then_some(object)), Ruling::Tour);
             }

@@ -119,9 +119,9 @@ impl Tour {
 }
 
 impl Leg {
-    /// Whether it writes that hot object.
-    pub fn has(&self, object: ObjectId) -> bool {
-        self.ends.contains_key(&object)
+    /// Those for which it takes requests.
+    pub fn objects(&self) -> Set<ObjectId> {
+        self.going.iter().filter_map(|parked| parked.under).map(|under| under.object).collect()
     }
 
     /// Returns those of one member's requests that wait for the next lap.
