@@ -99,9 +99,10 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The directory](directory.md) | One tree and all objects at once, against Arrow, Ivy and a home per object |
 | [Hubs](hubs.md), [small clusters](small-clusters.md) | Why objects do not go node to node, and how many hubs there should be |
 | [Turns](turns.md) | What a record names, what a member caches, and how a handoff can fail |
+| [The tour in short legs](tour.md) | What a trace shows when the peak falls behind, and why rounds replaced the ring |
 | [Rounds](rounds.md) | A scheduler that a backlog makes more efficient, harsh and crowded hosts, and a window that follows the latency |
 | [The ring by sites](ring-by-sites.md) | Hubs that speak to the root, larger batches, and why the peak is still not held |
-| [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The scheduler's four rules, and what traces showed that the simulator had not |
+| [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The former scheduler's four rules, and what traces showed that the simulator had not |
 | [Convoys](convoys.md) | Why the peak held up cold work on real machines |
 | [A member's path outside the core](runtime-path.md) | A seldom alarm, one poll a tick, and a heap in one huge page |
 | [The tick](tick.md) | One packet a tick for a busy member, and why that alone gains little |

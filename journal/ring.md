@@ -1,6 +1,6 @@
 # The scheduler: a ring of sorted batches
 
-**Decision.** The ring replaced [the sweep](sweep.md). It has four rules, and learns no window from measured delays.
+**Decision.** The ring replaced [the sweep](sweep.md), until [rounds](tour.md) replaced it. It has four rules, and learns no window from measured delays.
 
 1. An object is hot if it is written 50 times a second, or has a long wait queue. Both limits fall as sites lie further apart. [Three hot turns](convoys.md) make a queue long.
 2. A request is parked if it wants a hot object, or any object of a hot request under way.
@@ -9,7 +9,7 @@
 
 On simulated slow and noisy machines it holds `shift-peak` with a p99 of about 130 ms, where the sweep fell behind. It is 820 lines, for 1,300. It is **worse** under Zipf 0.8, and
 transactions with no hot object wait a little longer. Handoffs within a cell stay; [remote handoffs](remote-handoffs.md), the priority boost and the tour backlog are gone.
-The code is `crates/core/src/directory/scheduler/`, and the sweep is [a patch](../experiments/sweep).
+It is now [a patch](../experiments/ring), as is [the sweep](../experiments/sweep).
 
 **Real machines [changed three of its rules](ring-on-real-machines.md), and [then three more](convoys.md),** after the runs below. Every figure here is from the simulator, on [modelled machines](machines.md). The runs are short, 1 to 7 s, with 200,000 to 500,000 objects. That flatters whoever falls behind.
 

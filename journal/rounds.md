@@ -1,6 +1,6 @@
 # Rounds, and a window that follows the latency
 
-**Decision.** `--scheduler rounds` admits in rounds, each of which gives an object to one cell. The code is `directory/scheduler/rounds.rs`. The ring is still the default, since **on one real, crowded machine rounds are still worse.**
+**Decision.** The scheduler admits in rounds, each of which gives an object to one cell. The code is `directory/scheduler/rounds.rs`. This entry is of their first form, which **lost to the ring on one real, crowded machine.** [With a tour in short legs](tour.md) they replaced it.
 A hub's window stretches with the time that requests take to get their objects (`admission/stretch.rs`).
 
 Waits are p50 / p99 in ms, and *k* is thousands of commits a second. *Cold* wants none of the hottest 1,000 objects. *Behind* means that over 1% had no answer when the run ended.
@@ -142,7 +142,7 @@ We did not keep the reason. All ran for longer than that log is good for, and no
 - That a round needs a size limit. With 3,000, the flat job at 20% never drained.
 - That each object should keep its own pace; a calendar of future rounds; fetching for parked requests. Drafts of all three lost in the model.
 
-## What remains
+## What remained
 1. **Match the ring on one real machine.** Bound the unfinished rounds by their time, not their number, and find what makes the root and the commits dearer.
 2. Measure this version on many machines, and on the other workloads: `one-berth`, `far`, `limp` and the Zipf ones have figures only from the trial. Nor have the fresh draws of `--stability` been run.
 3. With rounds as the default, 113 of the 114 stories of scheduling, starvation, overload, stability, local work, slow links, crowds, extensions and wide requests passed. The other expects the ring's followers to park.
