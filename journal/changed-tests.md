@@ -721,3 +721,11 @@ The new test of full disks with stores was changed before it landed. It has 9 no
 | `damage_to_a_repaired_end_of_the_log_does_not_pass_for_a_torn_write`, which was new | Dropped, since it passed without its rule. The model has that | |
 | `a_member_whose_store_is_emptied_under_it_counts_that_as_damage`, which was new | It ran seed 2943, which no longer gets there. It is now a story | Stricter: it fails without the fix |
 | Two rigs in `disk/tests.rs` | Their store lay inside the data directory, which opening one now refuses | The same |
+
+## Rounds in place of the ring
+| Test | Change | Strictness |
+|---|---|---|
+| `a_request_for_a_cold_object_that_is_on_the_tour_is_parked_until_its_cells_next_batch` | It tested the ring's followers, which [are gone](tour.md). `a_request_for_a_cold_object_of_a_late_turn_is_parked_and_claims_nothing` makes the same demands once the turn ahead is late | **Weaker:** until then such a request is admitted, and holds its other objects |
+| `on_harsh_hosts_the_window_does_not_cap_the_rate` | It ran the ring, and now runs rounds | The same |
+| The unit tests of the ring's batches, of its count between distant sites, and of the window's count of meetings | They went with that code. The tour and the line have their own | |
+| The audit's count of the ring's batches | It counts rounds that take parked requests | The same |

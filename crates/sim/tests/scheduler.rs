@@ -233,7 +233,7 @@ fn an_overloaded_object_delays_only_its_own_and_gives_up_only_those_with_a_deadl
 }
 
 #[test]
-fn a_request_for_a_cold_object_that_is_on_the_tour_is_parked_until_its_cells_next_batch() {
+fn a_request_for_a_cold_object_of_a_late_turn_is_parked_and_claims_nothing() {
     let mut story = Story::with(port());
     let ((_, [alice, bob]), (_, [carol])) = (cell(&story, 0), cell(&story, 4));
     stream(&mut story, 50, |_, _| {});
@@ -241,7 +241,8 @@ fn a_request_for_a_cold_object_that_is_on_the_tour_is_parked_until_its_cells_nex
     story.run_until("it is admitted", |story| {
         story.node(story.hub_of(alice)).unwrap().sighting(named("crane")).exclusive
     });
-    story.run_for(ms(20));
+    stream(&mut story, 80, |_, _| {});
+    assert!(story.reached(Rare::LateTurnLeftBehind) > 0);
     let parked = story.submit(bob, txn().add("crane", 1).add("stack", 1));
     story.run_for(ms(5));
     assert_eq!(story.commit(carol, txn().add("stack", 10)).body.saw("stack"), 0);

@@ -50,7 +50,7 @@ impl WindowStretch {
             return;
         }
         // An order comes about as quickly as the objects, unless the root is behind. More requests would not help that.
-        let for_stays = (self.stayed.min(self.travelled * 2) / self.stays).div_duration_f32(usual);
+        let for_stays = (self.stayed.min(self.travelled * 3) / self.stays).div_duration_f32(usual);
         // Only half way, since a wider window shows in the stays only later.
         let factor = f32::midpoint(self.factor, for_stays.clamp(1.0, MOST));
         *self = WindowStretch { factor, ..WindowStretch::new(now) };

@@ -40,8 +40,7 @@ struct Round {
 
 impl Pacing {
     pub fn must_wait(&self) -> bool {
-        let toured = || self.rounds.iter().map(|round| round.toured).sum::<u64>();
-        self.rounds.len() >= UNFINISHED || self.rounds.len() > 1 && toured() >= LAP
+        self.rounds.len() >= UNFINISHED || self.rounds.iter().map(|round| round.toured).sum::<u64>() >= LAP
     }
 
     /// Until when the next round must wait, if it must. Once its patience is over, all that it awaits is late.
