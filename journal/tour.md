@@ -58,6 +58,8 @@ Each lever alone, at the full rate and with nothing stolen. Each cell is the med
 | A turn is not hurried for being waited for | 160 | 139 |
 | Reports wait for the tick, as built; beside 109 to 113 in that run | 112 | The root has 0.50 of a core, for 0.57 |
 
+Three changes came after those runs, and only stories have tried them: every request for a touring object waits for the tour, one leg that is a whole lap is the only unfinished round, and the window stretches to three times the objects' travel, not twice.
+
 The root got cheaper in two ways. The open round's table is prefetched, and a request that has merely missed a round opens no entry for its object. We could not measure the second alone: 100 without it.
 
 ## What failed
@@ -74,6 +76,7 @@ That run's build also had `one-berth` at 42 / 62 with a storm of 336 ms, and `zi
 ## Wrong guesses
 - That the root was the limit. It was once, at 0.87 of a core, in a draft that looked at every parked request in each round.
 - That a request for a touring object may go at once while the tour has nobody waiting. In arrival order a member that had just turned slow got six turns between the others', and cost them a second.
+- That the tour alone would mend that. Two vertices may each admit a visit of that member, and one case had 488 ms. So a hub now grants no second visit behind others while the first is open.
 - That a model which matches the collapse also predicts its cure. See the window.
 
 ## What remains

@@ -2,6 +2,7 @@
 
 use super::Turns;
 use crate::context::Context;
+use crate::hub::object_table::ObjectTable;
 use crate::hub::sessions::SessionTable;
 use crate::types::messages::TurnRequest;
 use crate::types::{MemberIndex, Rare, Time};
@@ -20,11 +21,23 @@ impl Turns {
     }
 
     /// Whether a turn must wait until other members' turns ahead of it are over. A grant cannot give way, so a member
-    /// that may be turning slow gets none for its next visit while this one could still show that it is.
-    pub fn waits_for_verdict(&self, cx: &Context, number: u64, sessions: &SessionTable) -> bool {
+    /// gets none for its next visit while its last could still show that it is slow.
+    pub fn waits_for_verdict(
+        &self,
+        cx: &Context,
+        number: u64,
+        table: &ObjectTable,
+        sessions: &SessionTable,
+    ) -> bool {
         let turn = self.turn(number);
-        turn.after.iter().any(|&(_, ahead)| self.turn(ahead).member_index != turn.member_index)
-            && sessions.may_be_turning_slow(cx, turn.member_index)
+        let is_own = |other| self.turn(other).member_index == turn.member_index;
+        let visits_now =
+            |object| table.cleared_turns(object).take_while(|&other| other != number).any(is_own);
+        let mut from_others = turn.after.iter().filter(|&&(_, ahead)| !is_own(ahead));
+        from_others.any(|&(object, _)| {
+            sessions.may_be_turning_slow(cx, turn.member_index)
+                || turn.counted_by.is_some() && visits_now(object)
+        })
     }
 
     pub fn retry_visitors(&mut self) {
