@@ -222,7 +222,7 @@ mod tests {
     #[test]
     fn a_backlog_gives_each_member_more_turns_and_a_leg_no_more_members() {
         let mut port = Port::with((0..400).map(|number| (number % 40, BERTH)));
-        assert_eq!(port.members_of_leg(), [[0; 10], [1; 10], [2; 10]].concat());
+        assert_eq!(port.members_of_leg(), [[0; 10], [1; 10], [2; 10], [3; 10]].concat());
     }
 
     #[test]
