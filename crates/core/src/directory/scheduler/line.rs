@@ -16,7 +16,7 @@ const SHARES_AFTER: u32 = 2;
 
 /// Oldest first.
 #[derive(Default)]
-pub(super) struct Line(Vec<Candidate>);
+pub(super) struct ParkedLine(Vec<Candidate>);
 
 /// It has what a round needs to pass a request over, since the request itself is seldom in the cache.
 struct Candidate {
@@ -34,7 +34,7 @@ struct Filling<'a> {
     wait_queues: &'a mut QueueEstimates,
 }
 
-impl Line {
+impl ParkedLine {
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -154,7 +154,7 @@ mod tests {
                 Request::plain(Ticket { cell, number }, NodeId(cell), claims.collect()).into(),
             )
         });
-        let (mut line, mut owners) = (Line::default(), Owners::new(OwnerKind::Cell));
+        let (mut line, mut owners) = (ParkedLine::default(), Owners::new(OwnerKind::Cell));
         let mut leg = Leg::default();
         leg.going.extend(asks.by_ref().take(touring));
         line.merge(asks.collect(), &owners);

@@ -22,16 +22,16 @@ const HANDOFF: Duration = Duration::from_micros(500);
 const MOVE: Duration = Duration::from_micros(2500);
 
 /// A member's place on the tour. Neighbours have neighbouring places, and the numbers wrap after a [`LAP`].
-pub(super) type Place = u32;
-pub(super) const LAP: u64 = 1 << Place::BITS;
+pub(super) type TourPlace = u32;
+pub(super) const LAP: u64 = 1 << TourPlace::BITS;
 
 pub(super) struct Tour {
     /// By cell.
     sites: Vec<usize>,
     /// Oldest first at each place. None is empty.
-    waiting: BTreeMap<Place, Vec<Parked>>,
+    waiting: BTreeMap<TourPlace, Vec<Parked>>,
     /// The next leg begins here, or at the first place after it.
-    next: Place,
+    next: TourPlace,
 }
 
 #[derive(Default)]
@@ -44,15 +44,15 @@ pub(super) struct Leg {
     /// How many it has left waiting at the members that it visited.
     pub passed_over: usize,
     /// For each hot object: where it is last written, and after how long.
-    ends: Map<ObjectId, (Place, Duration)>,
+    ends: Map<ObjectId, (TourPlace, Duration)>,
     takes: Duration,
 }
 
-pub(super) fn place_of(request: &Request) -> Place {
-    Place::from(request.ticket.cell) << CellId::BITS | Place::from(request.member.0)
+pub(super) fn place_of(request: &Request) -> TourPlace {
+    TourPlace::from(request.ticket.cell) << CellId::BITS | TourPlace::from(request.member.0)
 }
 
-fn cell_at(place: Place) -> usize {
+fn cell_at(place: TourPlace) -> usize {
     (place >> CellId::BITS) as usize
 }
 
@@ -66,7 +66,7 @@ impl Tour {
         self.waiting.is_empty()
     }
 
-    pub fn next_place(&self) -> Place {
+    pub fn next_place(&self) -> TourPlace {
         self.next
     }
 
@@ -128,7 +128,7 @@ impl Leg {
     fn visit(
         &mut self,
         now: Time,
-        place: Place,
+        place: TourPlace,
         own: Vec<Parked>,
         wait_queues: &QueueEstimates,
         scales: &Scales,
@@ -155,7 +155,7 @@ impl Leg {
     }
 
     /// Adds a turn to its objects' chains, unless its member has kept one of them until `most`. Returns whether it has.
-    fn add(&mut self, place: Place, request: &Request, body: Duration, most: Duration) -> bool {
+    fn add(&mut self, place: TourPlace, request: &Request, body: Duration, most: Duration) -> bool {
         let written = || request.claims.iter().filter(|claim| claim.hot && claim.mode == Mode::Write);
         let mut begin = Duration::ZERO;
         for &(from, end) in written().filter_map(|claim| self.ends.get(&claim.object)) {
