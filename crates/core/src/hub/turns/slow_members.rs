@@ -31,8 +31,12 @@ impl Turns {
     ) -> bool {
         let turn = self.turn(number);
         let is_own = |other| self.turn(other).member_index == turn.member_index;
-        let visits_now =
-            |object| table.cleared_turns(object).take_while(|&other| other != number).any(is_own);
+        let visits_now = |object| {
+            table
+                .cleared_turns(object)
+                .take_while(|&other| other != number)
+                .any(|other| is_own(other) && self.turn(other).is_out())
+        };
         let mut from_others = turn.after.iter().filter(|&&(_, ahead)| !is_own(ahead));
         from_others.any(|&(object, _)| {
             sessions.may_be_turning_slow(cx, turn.member_index)
