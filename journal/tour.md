@@ -3,7 +3,7 @@
 **Decision.** [Rounds](rounds.md) are the only scheduler, and [the ring](ring.md) is [a patch](../experiments/ring). The objects that are written over 150 times a second tour the members together.
 Each round takes one *leg* of that tour, of about 8 ms, whatever the backlog. All other requests go in the first round that they fit. The code is `directory/scheduler/tour.rs` and `line.rs`.
 
-On one quiet machine that holds `shift-peak` with a p99 of about 105 ms, which is 2.2 times [the floor's](floor.md). **A machine with nothing to spare still does not work off a backlog.**
+In a release build with the later tick, `shift-peak` then had 40 / 74 to 81 ms, where the ring's p99 was 84 to 97, and it held 1.2 times its rate. **A machine with nothing to spare does not work off a backlog,** in the slower builds below.
 
 Waits are p50 / p99 in ms, and *k* is thousands of commits a second. Real runs have 600 processes on 32 EPYC cores. Unless a table says otherwise they are **single phases of 2 to 5 s, with the log in memory, and not verified.**
 They had the tick of 682c3d09, in which a hub serves all its members at once. [The switches and scripts](../experiments/tour) are kept.
@@ -58,7 +58,7 @@ Each lever alone, at the full rate and with nothing stolen. Each cell is the med
 | A turn is not hurried for being waited for | 160 | 139 |
 | Reports wait for the tick, as built; beside 109 to 113 in that run | 112 | The root has 0.50 of a core, for 0.57 |
 
-Three changes came after those runs, and only stories have tried them: every request for a touring object waits for the tour, one leg that is a whole lap is the only unfinished round, and the window stretches to three times the objects' travel, not twice.
+Three changes came after those runs, and none was timed alone: every request for a touring object waits for the tour, one leg that is a whole lap is the only unfinished round, and the window stretches to three times the objects' travel, not twice.
 
 The root got cheaper in two ways. The open round's table is prefetched, and a request that has merely missed a round opens no entry for its object. We could not measure the second alone: 100 without it.
 
