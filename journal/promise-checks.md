@@ -1489,7 +1489,7 @@ Together they had 304 episodes, 419,259 acknowledged writes, 88,238 reads and 63
 **Not tried:** power cuts and full disks, which only the tests on FUSE have; more than 12 nodes; several machines; stores with TLS; tables from Rust, beyond the audit; Pydantic's models; scans by prefix.
 
 ## With repair, messages, pipes and rounds
-10 January 2027, for what came after 682c3d09. No acknowledged write was lost, no read was stale, and no run failed. Reading found one wrong answer, in the import of CSV, which [is fixed](records.md).
+10 January 2027, for what came after 682c3d09. No acknowledged write was lost, no read was stale, and no run failed. Reading found two wrong answers, both in [the import](records.md), and both are fixed.
 
 There were two optimized dev builds, on a machine with a load of 100 to 260. The first was 76ff43b9. The second was 01b26618, merged with credit, the hubs' prefetching and rounds, as each then stood. All checks but the audit and the benchmark are throwaway scripts.
 
@@ -1503,7 +1503,7 @@ There were two optimized dev builds, on a machine with a load of 100 to 260. The
 | A write that is refused for room is not applied | The full cluster | Held |
 | Pipes and the sending thread keep a link's order, whichever end is killed or frozen | The second build's runs, whose nodes are neighbours | Held. Only the histories show it |
 | Under rounds a transaction has 8 retries at most | The second build's runs | One at most, in the three benchmarks that we looked at |
-| An export can be imported again. Bad lines are named, and nothing is written | 13 small files | **Failed** for CSV, as below |
+| An export can be imported again. Bad lines are named, and nothing is written | 14 small files | **Failed** twice, as below |
 | A [long read](tables.md) sees one state. A loaded table's indexes agree with its rows | Only reading | Nothing found |
 
 ### The runs
@@ -1537,9 +1537,9 @@ The second and fourth read the nodes' counts, which showed repairs, a few hurrie
 **The full cluster,** on the second build. 24 clients wrote up to 900 kB at a time to six nodes with a limit of 20 MB, through 20 kills and freezes. All 8,489 acknowledged writes were there, and none of the 13,592 that were refused.
 
 ### What reading found
-- **A CSV file's first row of data could pass for its header.** An export of the values `a|b|c` and `d|e|f` was imported with bars as the delimiter: one row was dropped, the rest had wrong keys, and the command succeeded. We read the fix and its test, and did not run them.
-  By that reading, a file with semicolons is now refused if its title and some row each have one comma.
-- A bare JSON record's integer of over 64 bits seems to be stored as a float, if no type says otherwise. That was not run.
+- **A CSV file's first row of data could pass for its header.** An export of the values `a|b|c` and `d|e|f` was imported with bars as the delimiter: one row was dropped, the rest had wrong keys, and the command succeeded. With the fix, our seven exports came back whole.
+  By our reading of it, a file with semicolons is now refused if its title and some row each have one comma.
+- **An integer of over 64 bits in JSON passed as a float,** if no type said otherwise, and so lost its last digits. An import or a Redis command now refuses it, and a CSV cell that has one stays text. The test is `no_integer_is_rounded`.
 - Nothing in repair, the counting of a store's members, adopted segments, the packed table, patches, pipes, proofs, credit or rounds.
 
 ### Tests that were changed

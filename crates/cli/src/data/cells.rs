@@ -1,6 +1,6 @@
 //! The cells of a CSV file as JSON, and back. A cell has no kind of its own, so its column's type says how to read it.
 
-use harbor::records::{Value, ValueType, to_text};
+use harbor::records::{Value, ValueType, check_integers, to_text};
 
 /// A spreadsheet would run a cell that begins so, unless an apostrophe comes first.
 fn is_formula(text: &str) -> bool {
@@ -37,7 +37,7 @@ pub fn read(of: &ValueType, cell: &str, has_decimal_comma: bool) -> Value {
         ValueType::F32 | ValueType::Float => {
             number(word, has_decimal_comma).map(Value::Float).or_else(|| compound(word))
         }
-        ValueType::Any | ValueType::Json => serde_json::from_str(word).ok(),
+        ValueType::Any | ValueType::Json => json(word),
         ValueType::Text | ValueType::Names(_) | ValueType::Time(_) | ValueType::Date => None,
         ValueType::Uuid | ValueType::Decimal | ValueType::Duration => None,
         _ => compound(word),
@@ -52,7 +52,11 @@ fn is_blank(word: &str) -> bool {
 }
 
 fn compound(word: &str) -> Option<Value> {
-    word.starts_with(['[', '{']).then(|| serde_json::from_str(word).ok()).flatten()
+    word.starts_with(['[', '{']).then(|| json(word)).flatten()
+}
+
+fn json(word: &str) -> Option<Value> {
+    serde_json::from_str(word).ok().filter(|_| check_integers(word.as_bytes()).is_ok())
 }
 
 /// `None` for one such as 1,234, whose mark may part either thousands or decimals.

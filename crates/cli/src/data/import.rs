@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use harbor::Harbor;
 use harbor::records::{
     Definition, FileLine, Import, Json, Pass, SharedTypes, TableTypes, Trust, Unfit, Value, ValueType,
-    to_text,
+    check_integers, to_text,
 };
 use harbor_admin::progress;
 use harbor_admin::words::{self, count, thousands};
@@ -266,8 +266,9 @@ fn exported_line(text: &str) -> Result<FileLine, String> {
 }
 
 fn parse<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, String> {
-    serde_json::from_str(text).map_err(|error| {
+    let parsed = serde_json::from_str(text).map_err(|error| {
         let problem = format!("{:.500}", error.to_string().replace(" at line 1 column ", " at column "));
         if error.is_data() { problem } else { format!("it is not one whole JSON object: {problem}") }
-    })
+    })?;
+    check_integers(text.as_bytes()).map(|()| parsed)
 }

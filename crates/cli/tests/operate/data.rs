@@ -159,6 +159,21 @@ fn a_bad_line_is_named_and_nothing_is_written() {
 }
 
 #[test]
+fn no_integer_is_rounded() {
+    let cluster = Cluster::up("--nodes 1");
+    let import = |name, text: &str| format!("import {} --key id", file(&cluster, name, text));
+    for digits in ["89014103211118510720", "-9223372036854775809"] {
+        let line = format!(r#"{{"id": "a", "path": "\\", "sims": [1, {digits}]}}"#);
+        cluster.refuses(&import("in.jsonl", &line), &format!("line 1: {digits} has over 64 bits"));
+    }
+    let exact = r#"{"id":"a","text":"\" 89014103211118510720","most":18446744073709551615,"round":100000000000000000000}"#;
+    cluster.run(&import("in.jsonl", exact));
+    assert!(cluster.run("get a").contains(r#"89014103211118510720","most":18446744073709551615"#));
+    cluster.run(&import("in.csv", "id,sims\nb,[89014103211118510720]\n"));
+    assert_eq!(cluster.run("get b").trim(), r#"{"sims":"[89014103211118510720]"}"#);
+}
+
+#[test]
 fn a_file_as_a_spreadsheet_saves_it_reads_like_a_clean_one() {
     let cluster = Cluster::up("--nodes 1");
     let guest = guest(&cluster);

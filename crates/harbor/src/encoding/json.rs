@@ -51,8 +51,31 @@ pub fn parse(json: &[u8]) -> Result<Value, String> {
     if json.len() > harbor_core::client::MAX_OBJECT_BYTES {
         return Err("that is over 1 MiB of JSON".into());
     }
-    serde_json::from_slice(json)
-        .map_err(|error| format!("that is not JSON, in which even a string has its quotes: {error}"))
+    let value = serde_json::from_slice(json)
+        .map_err(|error| format!("that is not JSON, in which even a string has its quotes: {error}"))?;
+    check_integers(json).map(|()| value)
+}
+
+/// The parser takes an integer of over 64 bits for a float. This fails if that would change the digits of any in valid JSON.
+pub fn check_integers(json: &[u8]) -> Result<(), String> {
+    let (mut is_quoted, mut is_escaped) = (false, false);
+    let ends_number = |&byte: &u8| {
+        is_quoted ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        is_quoted || !(byte.is_ascii_digit() || b"+-.eE".contains(&byte))
+    };
+    let is_rounded = |word: &&str| {
+        word.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit())
+            && word.parse::<i64>().is_err()
+            && word.parse::<u64>().is_err()
+            && word.parse::<f64>().is_ok_and(|float| float.to_string() != *word)
+    };
+    match json.split(ends_number).filter_map(|word| str::from_utf8(word).ok()).find(is_rounded) {
+        Some(digits) => Err(format!(
+            r#"{digits:.60} has over 64 bits, and would be rounded. Write it as a string, or as {{"{NUMBER}": "DIGITS"}}"#
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Whether `json` is how `stored` is shown, but for the order of fields.

@@ -9,7 +9,7 @@ mod loading;
 mod shared_types;
 mod table;
 
-pub use crate::encoding::json::{shows, to_text};
+pub use crate::encoding::json::{check_integers, shows, to_text};
 pub use crate::encoding::value_type::{Presence, RecordField, TableTypes, Trust, ValueType};
 pub use ciborium::Value;
 pub use export::Export;
