@@ -52,7 +52,7 @@ We had hoped that a starved cluster would batch more by itself, as its loops run
 milliseconds, and by then transactions wait for each other in chains.
 
 So each node reads how busy its cores are, three times a second, and stretches its intervals from 1 to 4 times as that goes from 82 to 97%
-(`core/src/pacer.rs`). On 20 cores it settled at 2.2 within a second, and stayed within 2.0 to 2.6.
+(`core/src/pacer.rs`; [it is now from 62 to 84%](steady-hubs.md#the-ticks-length)). On 20 cores it settled at 2.2 within a second, and stayed within 2.0 to 2.6.
 
 - **A fixed function of one shared gauge,** not a controller that integrates. A member must wake in step with its hub, and 600
   integrators would drift apart.

@@ -3,7 +3,7 @@
 **Decision.** A busy hub looks at its sockets eight times a tick. At each look it passes requests on to the root, and sends an eighth of its members their packets. It closes an epoch in each tick.
 A packet that could not wait does duty for that member's tick. And a quorum in stores needs only a majority that has been heard. This replaces [the cell's step](steps.md), at which all members woke at once.
 
-The code is `hub/tick.rs`, `link/steps.rs` and `Quorum::count_for`. Waits are p50 / p99 in ms.
+The tick is 6 ms, and grows as the machine goes from 62 to 84% busy. The code is `hub/tick.rs`, `link/steps.rs` and `Quorum::count_for`. Waits are p50 / p99 in ms.
 
 ## The problem
 With [stores](log-path.md) the flat job had 54 / 74, and [the floor](floor.md) 28 / 41. By the timetable a commit takes four ticks of 7.5 ms, and it took six or seven.
@@ -34,6 +34,23 @@ Brackets have the share of time that the host stole, where it was over 1%. *Dura
 
 Where a row's first run was spoilt, the other columns are of its second. An epoch in each tick gains nothing while all members wake at once, and about 9 ms once they do not.
 Further exchanges gain nothing, since objects ride on the counts too. The simulator agrees with the last row to a millisecond.
+
+## The tick's length
+[The pacer](pacing.md) began to lengthen the tick at 82% of the machine. But a real backlog leaves 16 to 26% idle, so it hardly ever did.
+These runs have 5 million objects, the fat link, [pipes](hub-loop.md) and [rounds](rounds.md), and lasted 8 s after 8, while the logs still grew. All verified, and none gave anything up. The floor had 28 / 42 and 28 / 40.
+
+| The shortest tick; it grows between | Flat | µs a commit | Peak | µs a commit |
+|---|--:|--:|--:|--:|
+| 7.5 ms; 82 and 97% | 41 / 56; 41 / 56 | 130; 135 | 40 / 80; 39 / 79 | 153; 159 |
+| 7.5; 66 and 82 | | | 50 / 439 (8.4); 41 / 76 | 145; 148 |
+| 7.5; 55 and 78 | | | 45 / 81; 44 / 78 | 140; 140 |
+| **6; 62 and 84** | 39 / 52; 40 / 55 | 135; 141 | 40 / 78; 41 / 75 | 150; 151 |
+| ... with the ring | | | 45 / 97 (1.6); 44 / 84 | 156; 155 |
+| ... at 1.5 times the rate, or the peak at 1.2 | 54 / 135 (2.5); 48 / 94 | 102; 102 | 47 / 110; 50 / 358 (2.4) | 132; 134 |
+| 5; 55 and 84 | 48 / 86 (9.9); 38 / 53 | 136; 139 | 40 / 75; 40 / 74 | 150; 151 |
+
+[The switches](../experiments/log-path/length.patch) are kept. The differences on a quiet host are a few milliseconds, and the rows with 6 and 5 settle at much the same tick. We took the one that we had also overloaded. The thresholds hold for every crowded machine, and were measured only on this one.
+A hub's process is now on a core for 70 to 85% of the time, and the root's for 70 to 80%. **An epoch in each tick takes 21,000 to 25,000 writes a second,** which is twice as many, and over the 15,000 that stores were meant to need.
 
 ## Hurrying the slowest
 A hub could send a grant or an acknowledgement at once if its turn is among the oldest. We simulated a quarter of the job, with the code as built ([the switches](../experiments/log-path/many-machines.patch)).

@@ -11,9 +11,10 @@ use std::time::Duration;
 const PERIOD: Duration = Duration::from_millis(300);
 /// A node that has woken less often than this since it last looked has nothing to batch, and does not look.
 const WAKEUPS: u64 = 30;
-/// Intervals stretch from not at all to the most between these shares of the machine's time.
-const COMFORTABLE: f64 = 0.82;
-const FULL: f64 = 0.97;
+/// Intervals stretch from not at all to the most between these shares of the machine's time. A crowded machine
+/// that has a backlog still idles for a fifth of it, since the kernel queues threads beside idle cores.
+const COMFORTABLE: f64 = 0.62;
+const FULL: f64 = 0.84;
 const MOST_STRETCH: f64 = 4.0;
 
 /// A driver keeps one beside its node.
@@ -53,8 +54,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn intervals_stretch_only_on_a_nearly_full_machine() {
-        assert_eq!([0.1, 0.8, 1.0].map(stretch_for), [1.0, 1.0, MOST_STRETCH]);
+    fn intervals_stretch_only_as_the_machine_fills() {
+        assert_eq!([0.1, 0.6, 0.9].map(stretch_for), [1.0, 1.0, MOST_STRETCH]);
     }
 
     #[test]

@@ -207,6 +207,8 @@ impl Timing {
         let crowding = neighbours as f64 / cores as f64 - 1.0;
         // Up to this crowding, holding packets back inside a cell costs more time than it saves.
         const ROOMY: f64 = 7.0;
+        // The pacer makes it longer as the machine fills.
+        const TICK_US: u64 = 6000;
         let interval_for = |crowding: f64, each_us, most_us| {
             Duration::from_micros(each_us).mul_f64(crowding.max(0.0)).min(Duration::from_micros(most_us))
         };
@@ -214,14 +216,16 @@ impl Timing {
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = (Duration::from_micros(7) * nodes as u32).max(link_interval * 3);
         let epoch_interval = for_the_disk.max(for_the_hubs);
-        let packed_epoch_interval = (Duration::from_micros(12) * neighbours as u32).max(for_the_hubs);
-        let longest_epoch_interval = epoch_interval.max(link_interval * 8);
         // Packets that leave the machine cost more, and only their links ever stand still.
         let is_spread = neighbours < nodes;
+        let if_packed =
+            if is_spread { for_the_hubs } else { for_the_hubs.min(Duration::from_micros(TICK_US)) };
+        let packed_epoch_interval = (Duration::from_micros(10) * neighbours as u32).max(if_packed);
+        let longest_epoch_interval = epoch_interval.max(link_interval * 8);
         Timing {
             link_interval,
             // Beyond that, members' wake-ups fill the machine, and each epoch waits for some hub to get a core.
-            tick: interval_for(crowding - ROOMY, 700, 7500),
+            tick: interval_for(crowding - ROOMY, 700, TICK_US),
             transfer_interval: (!is_spread || link_interval.is_zero()).then(|| link_interval * 4 / 3),
             epoch_interval,
             longest_epoch_interval,
