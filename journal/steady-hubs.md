@@ -83,3 +83,7 @@ Writes never rested on this rule, and the model does not have it. A member that 
 - **That a later step would let more work make it.** It won 3 to 5 ms in single runs before, and lost as much here.
 - **That hubs were late because members took their cores.** In real time they never wait for one, and nothing is gained: the members wait instead.
 - **That steps must be in phase to be quick.** Only the epochs' closing is.
+
+## The guard
+The bounds of `crates/sim/tests/costs.rs` rose with these changes, since they buy time with counts: from 0.03 syncs, 3,700 bytes, 1.46 packets and 0.82 wake-ups a commit to 0.073, 4,200, 1.88 and 1.07.
+So that test now also bounds the simulated p99, which fell to 48 ms.

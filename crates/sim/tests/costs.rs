@@ -39,7 +39,7 @@ fn main_job(change: impl FnOnce(&mut Setup)) -> Report {
 
 /// The names of the counts that exceed their bounds. Each bound is a tenth above what was counted, so lower it after a gain.
 fn excesses(report: &Report) -> Vec<&'static str> {
-    let bounds = [("syncs", 0.058), ("bytes_written", 3900.0), ("packets_sent", 1.58), ("wakeups", 0.9)];
+    let bounds = [("syncs", 0.073), ("bytes_written", 4200.0), ("packets_sent", 1.88), ("wakeups", 1.07)];
     let exceeds = |&(name, bound): &(&str, f64)| {
         let each = report.counters[name] as f64 / report.streams["plan"].committed as f64;
         println!("{name}: {each:.3} for a commit, and {bound} at most");
@@ -52,6 +52,7 @@ fn excesses(report: &Report) -> Vec<&'static str> {
 fn a_commit_of_the_main_job_stays_within_its_counts() {
     let report = main_job(|_| {});
     assert_eq!(excesses(&report), [""; 0], "{report}");
+    assert!(report.streams["plan"].latency_ms.p99.is_some_and(|ms| ms < 53.0), "{report}");
 }
 
 #[test]
