@@ -1554,4 +1554,8 @@ The second and fourth read the nodes' counts, which showed repairs, a few hurrie
 | The refusals of `SUBSCRIBE`, of a read of over 50,000 keys, and of JSON of another shape | They follow the new features, and are as strict |
 | Three expected failures of room, Celery, and the audit with mirrors | Stricter |
 
-**Not tried:** power cuts, several machines, over 48 nodes, the main job's rate, fresh seeds of the simulator, a peer of another user, Python, and stores with full disks. The last changes to rounds, and the fixes after 01b26618, were at most read.
+**Not tried:** power cuts, several machines, over 48 nodes, the main job's rate, fresh seeds of the simulator, a peer of another user, Python, and stores with full disks.
+
+### Repeated at 920d4146
+That has both fixes, and rounds and credit as they landed. The audit kept every promise on 12 nodes in cells of 4, with a tick, stores, guests and mirrors (seed 239107, 96,299 acknowledged).
+`failovers` on 36 with stores, at 4% of its rate, verified 261,861 transactions, with one retry at most. The harm to repairs lost none of 36,192 writes on 5 nodes, in 20 episodes.
