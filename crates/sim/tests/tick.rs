@@ -155,7 +155,7 @@ fn skew(story: &Story, hubs: &[NodeId], span: Duration) -> Duration {
 fn busy_hubs_fall_into_step_though_their_clocks_differ() {
     let (story, hubs) = busy_port();
     assert!(hubs.windows(2).all(|pair| story.clock(pair[0]) != story.clock(pair[1])));
-    assert!(skew(&story, &hubs, TICK / 8) < TICK / 32);
+    assert!(skew(&story, &hubs, TICK / 8) < TICK / 64);
 }
 
 #[test]
