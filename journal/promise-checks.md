@@ -1559,3 +1559,5 @@ The second and fourth read the nodes' counts, which showed repairs, a few hurrie
 ### Repeated at 920d4146
 That has both fixes, and rounds and credit as they landed. The audit kept every promise on 12 nodes in cells of 4, with a tick, stores, guests and mirrors (seed 239107, 96,299 acknowledged).
 `failovers` on 36 with stores, at 4% of its rate, verified 261,861 transactions, with one retry at most. The harm to repairs lost none of 36,192 writes on 5 nodes, in 20 episodes.
+
+The tick of 6 ms came after that, and was only read. It loosens the bounds in `costs.rs` again, to 0.073 syncs, 4,200 bytes, 1.88 packets and 1.07 wake-ups, and adds one on the simulated p99.
