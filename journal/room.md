@@ -86,3 +86,8 @@ The guests' overdraft stays (`hub/guests/overdraft.rs`). It answers another ques
 - We assumed that the view after a refusal [keeps the old shards](bugs/1030-one-short-disk-stops-the-cluster-after-a-setting.md), and that a cold start [waits for a node that refuses](bugs/1036-even-upgrade-has-no-way-on-or-back.md). We had tested only removals, and an odd cluster.
 - We first allowed two pages for each epoch's padding. With the simulator's small segments that refused rewrites which fitted.
 - We meant to show the waste in a simulated cluster. Over 32 sizes of value, its records never fell as badly as on real disks. So the store is tested by itself.
+
+## A view that ends at its first write
+The four spare segments took one drawn run over the log's budget: a lone node whose power is cut after each write of 300 kB. Without them it had been at 99% of that budget, and with them at 108%.
+A checkpoint keeps pace with an epoch's writes in the next epoch, which never came. So it did not finish until the log had twice its length. A view's first writes are now paid for in their own epoch too, and that run has 90%.
+Two wrong guesses changed nothing: that spares were added in a burst of records that outgrow them, and that a bloated log's checkpoint was too slow.
