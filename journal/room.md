@@ -89,5 +89,6 @@ The guests' overdraft stays (`hub/guests/overdraft.rs`). It answers another ques
 
 ## A view that ends at its first write
 The four spare segments took one drawn run over the log's budget: a lone node whose power is cut after each write of 300 kB. Without them it had been at 99% of that budget, and with them at 108%.
-A checkpoint keeps pace with an epoch's writes in the next epoch, which never came. So it did not finish until the log had twice its length. A view's first writes are now paid for in their own epoch too, and that run has 90%.
+A checkpoint keeps pace with an epoch's writes in the next epoch, which never came. So it did not finish until the log had twice its length. To pay for a view's first writes in their own epoch took that run to 90%, but one of several nodes still failed: a quiet shard's share of the growth is lost in the same way.
+**So a view that begins over a quarter beyond the budget logs that share of each table at once,** within the bound of a hurried epoch. All of 1,000 drawn runs now pass, and the three planted bugs still show.
 Two wrong guesses changed nothing: that spares were added in a burst of records that outgrow them, and that a bloated log's checkpoint was too slow.

@@ -84,3 +84,13 @@ That run's build also had `one-berth` at 42 / 62 with a storm of 336 ms, and `zi
    In the model a tick of 12 ms for 7.5 gives 163k for 140k. Not hurrying turns while rounds are large gives 145k, and keeping a wide window through a missed round 148k; both give 154k. None has run on real processes.
 2. Whole runs of this build, many machines, the other workloads, and fresh draws of `--stability`.
 3. Bugs [73](bugs/73-long-waits-after-a-disturbance.md) and [530](bugs/530-hottest-objects-keep-their-backlog.md) stay open: their tests still fail.
+
+## On the landed code
+One verified run each at 842c6de3, with the thin link, on a 32-core machine that had just been busy.
+
+| | |
+|---|---|
+| `far`, 10 s after 6 | 273 / 439 ms, and none given up |
+| `shift-peak`, 14 s after 4, with all nodes stopped for 500 ms at second 3 | **It was 2 s behind before the stop, and never caught up.** It committed 112,000 to 117,000 a second, at 182 µs, and gave up 15% |
+
+So a backlog still makes the peak dearer than its machine can afford, and the earlier thresholds of the pacer do not cure that. We did not find where that first backlog came from.

@@ -35,6 +35,9 @@ const HURRIED_EPOCHS: u64 = 1024;
 /// The most for each byte that transactions write, where the log is so short that most of what it trims must be logged again.
 const PRESSED_PACE: f64 = 8.0;
 
+/// A log that begins a view so far over its budget has seen views end before their checkpoints had kept pace.
+const ARREARS_FROM: f64 = 0.25;
+
 /// The checkpoint of one shard.
 pub(super) struct Checkpointer {
     /// The blocks from this epoch on rebuild the shard.
@@ -65,6 +68,8 @@ pub(in crate::log) struct TrimTarget {
     chosen_at: Option<Epoch>,
     /// By what fraction the log is over its budget.
     excess: f64,
+    /// In a view's first update, the share of each table that is logged at once to make up for earlier views. Later zero.
+    arrears: Option<f64>,
     /// What all hubs had logged at the last update. And how much that was since the one before, for each byte of the tables.
     logged: u64,
     growth: f64,
@@ -201,6 +206,8 @@ impl TrimTarget {
         let budget = needs.budget(cluster.shortage);
         let sent = if cx.planted(Bug::MeasureOwnDisk) { 0 } else { ledger.log_bytes() };
         self.excess = store.log_bytes().max(sent) as f64 / budget - 1.0;
+        self.arrears =
+            Some(if self.arrears.is_none() && self.excess > ARREARS_FROM { self.excess } else { 0.0 });
         self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
         self.logged = ledger.logged;
         self.needed = cluster.needs.unwrap_or_default().max(self.wanted_start);
@@ -256,7 +263,9 @@ impl TrimTarget {
             fill.min(cx.settings.limits.window_bytes).max(page).saturating_sub(written).max(written / 4);
         let hurried = if self.needed > log_start || self.is_pressed { hurried } else { 0 };
         let pressed = ((self.least_pace * cost as f64) as usize).min(cx.settings.limits.window_bytes);
-        steady.max(hurried).max(pressed).min(self.largest_step.unwrap_or(usize::MAX)).max(1)
+        let arrears =
+            ((self.arrears.unwrap_or(0.0) * table_bytes as f64) as usize).min(most_in_an_epoch(view));
+        steady.max(arrears).max(hurried).max(pressed).min(self.largest_step.unwrap_or(usize::MAX)).max(1)
     }
 }
 
@@ -272,7 +281,12 @@ pub(in crate::log) fn is_bloated(log_bytes: u64, needs: Needs, shortage: Option<
 pub(super) fn hurried_bytes(cx: &Context, view: &View, table_bytes: u64) -> usize {
     let per_shard = |per_member: usize| (per_member * view.k).div_ceil(view.shards.len());
     let wanted = per_shard(batch_bytes(cx)).max((table_bytes / HURRIED_EPOCHS) as usize);
-    wanted.min(per_shard(HURRIED_EPOCH_BYTES / view.members.len()))
+    wanted.min(most_in_an_epoch(view))
+}
+
+/// For one shard's checkpoint.
+fn most_in_an_epoch(view: &View) -> usize {
+    (HURRIED_EPOCH_BYTES / view.members.len() * view.k).div_ceil(view.shards.len())
 }
 
 #[cfg(test)]

@@ -14,7 +14,6 @@ use super::scatter::Scatter;
 use super::store::FragmentStore;
 use super::{block, standby};
 use crate::context::Context;
-use crate::types::disk::ALIGN;
 use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, Writes};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
@@ -39,8 +38,6 @@ pub(super) struct Home {
     carried: Epoch,
     /// The writes of epochs that some hubs have closed, and how many hubs that is.
     closing: BTreeMap<Epoch, (Writes, usize)>,
-    /// Whether it has logged a block of more than a page in this view.
-    has_written: bool,
     pub trim: TrimTarget,
     pub scatter: Scatter,
 }
@@ -65,7 +62,6 @@ impl Home {
             next_merge: Epoch(1),
             carried: Epoch(0),
             closing: BTreeMap::new(),
-            has_written: false,
             trim: TrimTarget::default(),
             scatter: Scatter::new(view),
         }
@@ -167,14 +163,10 @@ impl Home {
             if let Some(table_bytes) = fanout.table_bytes() {
                 self.trim.update(cx, view, store, fanout, table_bytes);
             }
-            // A checkpoint keeps pace with an epoch's writes in the next. A view may not last so long, so its first pay at once.
-            let is_first = block.len() > ALIGN && !std::mem::replace(&mut self.has_written, true);
-            let in_advance = if is_first { block.len() / view.shards.len() } else { 0 };
             for log in &mut self.logs {
                 let (replica, written) =
                     (replicas.own(log.shard, view.shards.len()), std::mem::take(&mut log.written));
-                let entries =
-                    log.checkpointer.advance(cx, view, &self.trim, replica, written.max(in_advance));
+                let entries = log.checkpointer.advance(cx, view, &self.trim, replica, written);
                 block::add_checkpoint(&mut block, &entries);
                 log.unmerged.push_back(entries);
             }
