@@ -52,6 +52,19 @@ These runs have 5 million objects, the fat link, [pipes](hub-loop.md) and [round
 [The switches](../experiments/log-path/length.patch) are kept. The differences on a quiet host are a few milliseconds, and the rows with 6 and 5 settle at much the same tick. We took the one that we had also overloaded. The thresholds hold for every crowded machine, and were measured only on this one.
 A hub's process is now on a core for 70 to 85% of the time, and the root's for 70 to 80%. **An epoch in each tick takes 21,000 to 25,000 writes a second,** which is twice as many, and over the 15,000 that stores were meant to need.
 
+## Whole runs
+Release builds on one 32-core EPYC, in three rounds, in turn ([data](../results/steady-hubs.csv)). All verified. d2128bb9 ran for 60 s, **682c3d09 for only 12,** and the floor for 10. So the older code's figures are not those of whole runs.
+
+| p99, or the share given up | 682c3d09 | d2128bb9 | The floor |
+|---|--:|--:|--:|
+| Flat | 131 (2); 73; 74 | 563 (11); 51; 58 (1.1) | 56 (8); 44; 41 |
+| Peak | 1.6%; 2,018; 8,367 (10) | 7.3%; 16% (4); 80 (1.3) | 46; 60 (2.5); 46 |
+
+- **On a quiet host the flat job has 1.16 and 1.41 times the floor's p99.** Its median second had 50 and 51 ms. With 11% stolen that second had 82, but the whole run ten times the floor's.
+- **The peak has 1.7 times the floor's while it holds, and fell behind in two runs of three,** once with next to nothing stolen. It then cost 175 to 192 µs, and turns spent 136 to 151 ms in queues and travel, against 6.
+- All twelve short peak runs above held, and one drained a backlog. Three changes to rounds came between those and these, and were not timed: one lap unfinished at most, a window that stretches to three times the travel, and no second visit while the first is out.
+  **We do not know whether those or the runs' length made the difference.** Time them apart first. The second is the likeliest, since a wide window has made chains before.
+
 ## Hurrying the slowest
 A hub could send a grant or an acknowledgement at once if its turn is among the oldest. We simulated a quarter of the job, with the code as built ([the switches](../experiments/log-path/many-machines.patch)).
 
