@@ -19,7 +19,8 @@ const VERSION: u32 = 7;
 /// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
 const HEADER: usize = 20;
 const LARGEST_FILE: u64 = 64 << 20;
-/// The second copy waits this long for each member, to stay out of the way of a large view change.
+/// The second copy waits this long for each member, to stay out of the way of a large view change. Then members take turns,
+/// since those that share a disk would hold up its log.
 const MIRROR_DELAY: Duration = Duration::from_millis(2);
 
 /// Saves are numbered. One write serves all that were asked for before it began.
@@ -33,6 +34,8 @@ pub(crate) struct RaftStore {
     pub promised: u64,
     standing: DiskStanding,
     next_file: u32,
+    /// How long each file is known to be.
+    lens: [usize; 2],
     asked: u64,
     durable: u64,
     writing: Option<RaftWrite>,
@@ -57,6 +60,7 @@ impl RaftStore {
         let mut store = RaftStore { standing, ..RaftStore::default() };
         for &(file, len) in files {
             if let File::Views(number @ (0 | 1)) = file {
+                store.lens[number as usize] = len.min(LARGEST_FILE) as usize;
                 let read = Op::Read { offset: 0, len: len.min(LARGEST_FILE) as usize };
                 store.reading.push((node_cx.disk(file, read), number));
             }
@@ -150,7 +154,8 @@ impl RaftStore {
         if self.writing.is_some() {
             return Time::NEVER;
         }
-        let delay = MIRROR_DELAY * log.state.members().len() as u32;
+        let members = log.state.members().len().max(1);
+        let delay = MIRROR_DELAY * (members + usize::from(node_cx.me.0) % members) as u32;
         let mirror_at = self.stale_since.map_or(Time::NEVER, |since| since + delay);
         // Timeouts allow for a slow disk, so it must soon show if it has recovered.
         let (write, period) = (self.usual_write(), node_cx.settings.scrub_every / 2);
@@ -169,8 +174,10 @@ impl RaftStore {
         assert!(!self.is_loading(), "Raft's log is written before it was read");
         let RaftStore { sequence, promised, standing, .. } = *self;
         let mut data = encode(&RaftFile { owner: node_cx.me, sequence, promised, log, standing });
-        // A write that makes a file grow takes a far slower sync.
-        data.resize(data.len().next_power_of_two().max(ALIGN), 0);
+        // A write that makes a file grow takes a far slower sync, and all members' would grow in the same view change.
+        let (len, file_len) = (data.len().next_multiple_of(ALIGN), &mut self.lens[self.next_file as usize]);
+        data.resize(if len <= *file_len { len } else { len.max((2 * data.len()).next_power_of_two()) }, 0);
+        *file_len = data.len().max(*file_len);
         let write = Op::Write { offset: 0, data, sync: true };
         let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;
