@@ -93,6 +93,58 @@ fn stalls_of_a_node_or_its_disk_end_no_view() {
     assert_eq!(story.view().id, view);
 }
 
+/// A hub stands still in some steps of 10 ms. Returns how many views that ends in 40 s.
+fn views_ended_by_stalls(setup: Setup, stalls: impl Fn(u32) -> bool) -> u64 {
+    let mut story = Story::with(setup);
+    let view = story.view();
+    let hub = view.cells.last().unwrap().hub;
+    for step in 0..4000 {
+        match stalls(step) {
+            true => story.pause(hub),
+            false => story.resume(hub),
+        }
+        story.run_for(ms(10));
+    }
+    story.resume(hub);
+    assert_eq!(story.view().needs(hub), story.view().id == view.id);
+    story.view().id.0 - view.id.0
+}
+
+#[test]
+fn a_hub_that_keeps_standing_still_hands_over_for_good_whatever_the_pattern() {
+    for (stall, cycle) in [(33, 100), (15, 30), (37, 190), (20, 45)] {
+        for setup in [six_racks(), Setup::new(5)] {
+            assert_eq!(views_ended_by_stalls(setup, |step| step % cycle < stall), 1, "{stall} of {cycle}");
+        }
+    }
+}
+
+#[test]
+fn a_hub_that_stalls_seldom_or_for_one_spell_keeps_its_roles() {
+    assert_eq!(views_ended_by_stalls(six_racks(), |step| step % 200 < 25), 0);
+    assert_eq!(views_ended_by_stalls(six_racks(), |step| step % 2000 < 400 && step % 100 < 33), 0);
+}
+
+#[test]
+fn no_view_ends_while_every_host_stalls_for_a_quarter_of_a_second_now_and_then() {
+    let mut story = Story::with(six_racks());
+    let (view, nodes, mut rng) = (story.view().id, story.nodes(), fastrand::Rng::with_seed(1));
+    let mut ends = [0; 6];
+    for step in 1..12_000 {
+        for (end, rack) in ends.iter_mut().zip(nodes.chunks(6)) {
+            if *end == step {
+                rack.iter().for_each(|&node| story.resume(node));
+            } else if *end + 20 < step && rng.u32(..150) == 0 {
+                *end = step + rng.u32(10..=25);
+                rack.iter().for_each(|&node| story.pause(node));
+            }
+        }
+        story.run_for(ms(10));
+    }
+    nodes.iter().for_each(|&node| story.resume(node));
+    assert_eq!(story.view().id, view);
+}
+
 /// It is as late as one that seldom gets a core. But it does a whole core's work, and any other would be as late.
 #[test]
 fn a_root_that_takes_thousands_of_requests_at_a_time_keeps_its_role() {

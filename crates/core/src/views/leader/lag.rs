@@ -90,6 +90,11 @@ impl Lag {
         self.means.iter().sum::<Duration>() / VERDICT as u32
     }
 
+    pub fn mean_without_worst(&self) -> Duration {
+        let worst = self.means.iter().copied().max().unwrap_or_default();
+        (self.means.iter().sum::<Duration>() - worst) / (VERDICT as u32 - 1)
+    }
+
     /// By how much it was late in every one of the last so many periods.
     pub fn throughout(&self, periods: usize) -> Duration {
         self.means[..periods].iter().copied().min().unwrap_or_default()

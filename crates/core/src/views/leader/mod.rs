@@ -256,7 +256,7 @@ impl Leader {
             ((cx.node.incarnation, group.voter_id()), Standing::of(condition.can_work(), retiring));
         self.detector.hear_answer(cx, cx.node.me, identity, standing, condition);
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
-            me.note_sync(cx, cx.load(store.busy_for(cx.now)));
+            me.speed.note_sync(cx, cx.load(store.busy_for(cx.now)));
             (me.prefers_roles, me.waits_in_vain) = (cx.node.settings.prefers_roles, waits_in_vain);
         }
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.

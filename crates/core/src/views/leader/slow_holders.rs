@@ -4,7 +4,7 @@
 //! other role holders as well as with all nodes, and each handover that does not help puts the next one off for
 //! twice as long. `journal/slow-holders.md` has the measurements.
 
-use super::detector::FailureDetector;
+use super::detector::{FailureDetector, Speed};
 use super::lag::{SUSPICION, VERDICT};
 use crate::types::messages::ClusterState;
 use crate::types::view::Placement;
@@ -39,8 +39,8 @@ impl SlowHolders {
         if live_since.is_none_or(|since| cx.now - since < cx.timeouts.lag_period * VERDICT as u32) {
             return false;
         }
-        let limit = limit(cx, placement, detector);
-        if !placement.needed().any(|holder| is_slow(cx, detector, holder, limit, VERDICT)) {
+        let judge = Judge::new(cx, placement, detector);
+        if placement.needed().all(|holder| judge.verdict(holder) != Verdict::Slow) {
             return false;
         }
         if cx.now - std::mem::replace(&mut self.last_seen, cx.now) > 2 * cx.timeouts.calm {
@@ -77,38 +77,74 @@ impl SlowHolders {
     }
 }
 
-/// A role is harder to get than to keep, or it would go to and fro. And those who are nearly found slow go
-/// together with the first, in one view.
-pub(super) fn may_hold_role(
+pub(super) fn may_hold_role<'a>(
     cx: &ControlContext,
-    state: &ClusterState,
-    detector: &FailureDetector,
-) -> impl Fn(NodeId) -> bool {
-    let last = state.placement().map(|placement| (placement, limit(cx, placement, detector)));
-    move |node| match last {
-        Some((placement, limit)) if placement.holders.contains_key(&node) => {
-            !state.is_live() || !is_slow(cx, detector, node, limit, VERDICT - 1)
-        }
-        Some((_, limit)) => !is_slow(cx, detector, node, limit / 2, SUSPICION),
-        None => true,
+    state: &'a ClusterState,
+    detector: &'a FailureDetector,
+) -> impl Fn(NodeId) -> bool + use<'a> {
+    let judge = state.placement().map(|placement| Judge::new(cx, placement, detector));
+    move |node| {
+        judge.as_ref().is_none_or(|judge| {
+            let is_recovering = !state.is_live() && judge.placement.holders.contains_key(&node);
+            is_recovering || judge.verdict(node) == Verdict::Quick
+        })
     }
 }
 
-/// By how much a role holder may lag: more, if most of its peers do. A few role holders have the other members for peers.
-fn limit(cx: &ControlContext, placement: &Placement, detector: &FailureDetector) -> Duration {
-    let usual = match placement.cells.len() {
-        ..3 => detector.usual_lag(placement.cells.iter().flat_map(|cell| cell.members.iter().copied())),
-        _ => detector.usual_lag(placement.needed()),
-    };
-    (cx.timeouts.holder_lag + 4 * usual).min(cx.timeouts.lag)
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Quick,
+    /// It ends no view, but has no role in the next. So those who are nearly slow go together with the first.
+    Doubtful,
+    Slow,
 }
 
-fn is_slow(
-    cx: &ControlContext,
-    detector: &FailureDetector,
-    node: NodeId,
+/// It goes by the mean wait that a node adds, whatever the pattern. One that never lets up is found out sooner.
+struct Judge<'a> {
+    placement: &'a Placement,
+    detector: &'a FailureDetector,
+    /// Those without which the view cannot go on.
+    needed: Vec<NodeId>,
     limit: Duration,
-    periods: usize,
-) -> bool {
-    detector.lag_of(node, periods) > limit || detector.has_slow_disk(node, periods, cx.timeouts)
+    disk_limit: Duration,
+    /// In the long run, for the needed nodes and for the rest.
+    lasting_limits: [Duration; 2],
+}
+
+impl<'a> Judge<'a> {
+    fn new(cx: &ControlContext, placement: &'a Placement, detector: &'a FailureDetector) -> Judge<'a> {
+        let needed = Vec::from_iter(placement.needed());
+        let members = Vec::from_iter(placement.cells.iter().flat_map(|cell| cell.members.iter().copied()));
+        // A few role holders have the other members for peers.
+        let peers = if placement.cells.len() < 3 { &members } else { &needed };
+        // A node may lag more if most of its peers do.
+        let limit = |usual: Duration| (cx.timeouts.holder_lag + 4 * usual).min(cx.timeouts.lag);
+        Judge {
+            limit: limit(detector.usual(peers, |speed| speed.lag.mean())),
+            disk_limit: cx.timeouts.lag,
+            lasting_limits: [peers, &members].map(|peers| limit(detector.usual(peers, Speed::lasting_lag))),
+            placement,
+            detector,
+            needed,
+        }
+    }
+
+    /// A role is harder to get than to keep, or it would go to and fro. A standby delays nobody, and is dear to replace.
+    fn verdict(&self, node: NodeId) -> Verdict {
+        let Some(speed) = self.detector.peers.get(&node).map(|peer| &peer.speed) else {
+            return Verdict::Quick;
+        };
+        let lags = |limit, periods| {
+            speed.lag.throughout(periods) > limit || speed.disk_lag.throughout(periods) > self.disk_limit
+        };
+        let [for_needed, for_rest] = self.lasting_limits;
+        if lags(self.limit, VERDICT) || self.needed.contains(&node) && speed.lasting_lag() > for_needed {
+            return Verdict::Slow;
+        }
+        let is_doubtful = match self.placement.holders.contains_key(&node) {
+            true => lags(self.limit, VERDICT - 1),
+            false => lags(self.limit / 2, SUSPICION) || speed.lasting_lag() > for_rest / 2,
+        };
+        if is_doubtful { Verdict::Doubtful } else { Verdict::Quick }
+    }
 }

@@ -11,12 +11,14 @@
 //! Disks are compared too. While most are slow, a new view would take long and mend nothing, so only a disk that hangs
 //! for twice the limit is given up.
 
+mod speed;
 mod standings;
 
+pub(super) use speed::Speed;
 pub(super) use standings::standbys_are_warm;
 
 use super::heartbeat::send_heartbeat;
-use super::lag::{Lag, SUSPICION};
+use super::lag::SUSPICION;
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
@@ -27,6 +29,7 @@ use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::breaks::Breaks;
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
+use speed::Usual;
 use standings::unsound;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,15 +69,7 @@ pub(super) struct Peer {
     breaks: Breaks,
     /// About its slowest answer of the last few hundred.
     pub slowest: Duration,
-    /// The round trip of the last heartbeat that it answered.
-    round_trip: Duration,
-    /// By how much its round trips are over twice the usual. A slow processor shows here as a slow link does.
-    lag: Lag,
-    /// The same two for its disk.
-    sync: Duration,
-    disk_lag: Lag,
-    /// Until then its disk counts as slow, since a write was.
-    slow_disk_until: Time,
+    pub speed: Speed,
     /// Since when it has said that its disk hangs.
     hangs_since: Option<Time>,
     pub down_since: Option<Time>,
@@ -136,13 +131,6 @@ impl Peer {
         self.has_hung_disk() && self.standing == Standing::Joined
     }
 
-    pub fn note_sync(&mut self, cx: &ControlContext, load: Load) {
-        self.sync = Duration::from_micros(load.sync_us.into());
-        if self.sync >= cx.timeouts.slow_write {
-            self.slow_disk_until = cx.now + 3 * cx.timeouts.calm;
-        }
-    }
-
     pub fn silent_for(&self, now: Time) -> Duration {
         self.asked.map_or(Duration::ZERO, |asked| now - asked)
     }
@@ -182,11 +170,7 @@ impl Peer {
             answered: Some(now),
             rank: self.rank,
             prefers_roles: self.prefers_roles,
-            round_trip: self.round_trip,
-            lag: self.lag,
-            sync: self.sync,
-            disk_lag: self.disk_lag,
-            slow_disk_until: self.slow_disk_until,
+            speed: self.speed,
             ..Peer::default()
         };
         news
@@ -261,8 +245,10 @@ impl FailureDetector {
                 spread(*index, count),
             )
         });
+        let needed = BTreeSet::from_iter(state.placement().into_iter().flat_map(|view| view.needed()));
         let mut numbers = [0u16; 2];
         for (_, (&node, peer)) in line {
+            peer.speed.set_needed(needed.contains(&node));
             let is_watched = place(node).is_some() || holds_role(state, node);
             let number = &mut numbers[usize::from(is_watched)];
             peer.rank = SuccessionRank { is_watched, number: *number };
@@ -305,25 +291,9 @@ impl FailureDetector {
 
     pub fn note_speed(&mut self, cx: &ControlContext, node: NodeId, sent: Time, load: Load) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        peer.round_trip = cx.now - sent;
-        peer.note_sync(cx, load);
-        // Whoever took over its work would be as late.
-        let is_in_bulk = load.work_us == Load::IN_BULK;
-        let work = Duration::from_micros(if is_in_bulk { 0 } else { load.work_us.into() });
-        let late = |took: Duration, usual| took.saturating_sub(usual + work.max(usual));
-        let (late_by, period) = (late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
-        match is_in_bulk {
-            true => peer.lag.note_in_bulk(cx.now, peer.round_trip, late_by, period),
-            false => peer.lag.note(cx.now, late_by, period),
-        }
-        // A long poll puts off the start of a write, and the news of its end. But it delays the node's answers as much.
-        let polls = if is_in_bulk { 2 * peer.slowest } else { Duration::ZERO };
-        let disk_late_by = match self.most_disks_are_slow {
-            true => Duration::ZERO,
-            false => late(peer.sync.saturating_sub(polls), self.usual_sync),
-        };
-        // Good disks stall for a second, and no commit waits for any one.
-        peer.disk_lag.note(cx.now, disk_late_by, 5 * cx.timeouts.lag_period);
+        let usual =
+            Usual { delay: self.usual_delay, sync: (!self.most_disks_are_slow).then_some(self.usual_sync) };
+        peer.speed.note_answer(cx, cx.now - sent, load, peer.slowest, usual);
     }
 
     /// Marks those who have been silent for too long, and the leader if it lags.
@@ -337,10 +307,10 @@ impl FailureDetector {
         let voters = state.voter_config.voters.iter().filter_map(|voter_id| self.peers.get(&voter_id.node()));
         let voters = voters.filter(|peer| !peer.is_down());
         self.usual_delay =
-            lower_median(voters.clone().map(|p| p.round_trip.max(p.silent_for(cx.now))).collect());
-        let slow = voters.clone().filter(|peer| cx.now < peer.slow_disk_until || peer.has_hung_disk());
+            lower_median(voters.clone().map(|p| p.speed.round_trip.max(p.silent_for(cx.now))).collect());
+        let slow = voters.clone().filter(|peer| peer.speed.had_slow_write(cx.now) || peer.has_hung_disk());
         self.most_disks_are_slow = 2 * slow.count() > voters.clone().count();
-        self.usual_sync = lower_median(voters.map(|peer| peer.sync).collect());
+        self.usual_sync = lower_median(voters.map(|peer| peer.speed.sync).collect());
         for peer in self.peers.values_mut() {
             let allowed = match peer.hinted {
                 true if peer.has_refused() => grace / 16,
@@ -356,7 +326,7 @@ impl FailureDetector {
             // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
             let late_by =
                 self.usual_delay.saturating_sub(Duration::from_micros(cx.node.longest_recent_poll_us()));
-            me.lag.note(cx.now, late_by, cx.timeouts.lag_period.max(cx.timeouts.slow_heartbeat));
+            me.speed.lag.note(cx.now, late_by, cx.timeouts.lag_period.max(cx.timeouts.slow_heartbeat));
         }
     }
 
@@ -366,12 +336,12 @@ impl FailureDetector {
 
     /// By how much that node has been late throughout so many periods.
     pub fn lag_of(&self, node: NodeId, periods: usize) -> Duration {
-        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.lag.throughout(periods))
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.speed.lag.throughout(periods))
     }
 
-    /// How late most of these nodes have lately been, on average.
-    pub fn usual_lag(&self, nodes: impl Iterator<Item = NodeId>) -> Duration {
-        lower_median(nodes.filter_map(|node| Some(self.peers.get(&node)?.lag.mean())).collect())
+    /// The median of these nodes.
+    pub fn usual(&self, nodes: &[NodeId], measure: impl Fn(&Speed) -> Duration) -> Duration {
+        lower_median(nodes.iter().filter_map(|node| Some(measure(&self.peers.get(node)?.speed))).collect())
     }
 
     /// Whether an epoch or a probe should do without it.
@@ -379,13 +349,9 @@ impl FailureDetector {
         self.lag_of(node, SUSPICION) > timeouts.lag
     }
 
-    pub fn has_slow_disk(&self, node: NodeId, periods: usize, timeouts: Timeouts) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.disk_lag.throughout(periods) > timeouts.lag)
-    }
-
     /// Whether it is about as far away as most. One that is nearer may share the leader's slow link.
     pub fn is_among_most(&self, peer: &Peer, timeouts: Timeouts) -> bool {
-        peer.round_trip.abs_diff(self.usual_delay) <= timeouts.lag
+        peer.speed.round_trip.abs_diff(self.usual_delay) <= timeouts.lag
     }
 
     pub fn next_heartbeat(&self) -> Time {
@@ -421,7 +387,7 @@ impl FailureDetector {
             return;
         }
         // By a slow route, no answer could come in time.
-        let is_quick = |peer: &Peer| peer.round_trip.max(peer.link_silent_for(now)) < timeouts.grace;
+        let is_quick = |peer: &Peer| peer.speed.round_trip.max(peer.link_silent_for(now)) < timeouts.grace;
         let is_a_way = |peer: &Peer| peer.rank.is_watched && peer.is_up() && is_quick(peer);
         let mut ways =
             Vec::from_iter(self.peers.iter().filter(|&(&node, peer)| node != me && is_a_way(peer)));
