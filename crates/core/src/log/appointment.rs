@@ -1,11 +1,25 @@
 //! A member takes up the keeping of its store, and lays it down, as its hub says.
 
 use super::Log;
-use super::shared::Keeper;
+use super::shared::{Keeper, SpareFiles};
 use crate::context::Context;
-use crate::types::NodeId;
+use crate::types::disk::Tenure;
 use crate::types::messages::{ToFanout, ToKeeper};
-use crate::types::recovery_point::RecoveryPoint;
+use crate::types::{Epoch, NodeId};
+
+/// What a member has between its tenures.
+#[derive(Default)]
+pub(super) struct Candidacy {
+    /// From a hub that has heard before this member that the view is live.
+    early: Option<Appointment>,
+    spares: SpareFiles,
+}
+
+struct Appointment {
+    hub: NodeId,
+    tenure: Tenure,
+    dismissed: Vec<(Tenure, Epoch)>,
+}
 
 impl Log {
     pub(super) fn obey(&mut self, cx: &mut Context, hub: NodeId, order: ToKeeper) {
@@ -13,9 +27,8 @@ impl Log {
         match (order, keeper) {
             (ToKeeper::Appoint(tenure, dismissed), _) => {
                 self.dismiss_keeper();
-                let is_its_view = |point: &&RecoveryPoint| point.history.tag().view == tenure.view;
-                let point = self.server.recovery_point().filter(is_its_view).filter(|_| cx.store.is_some());
-                self.keeper = point.map(|point| Box::new(Keeper::new(cx, hub, tenure, dismissed, point)));
+                self.candidacy.early = cx.store.map(|_| Appointment { hub, tenure, dismissed });
+                self.take_up_keeping(cx);
             }
             (ToKeeper::Pack(tenure, pack), keeper) => {
                 if !keeper.is_some_and(|keeper| keeper.push(pack)) {
@@ -23,11 +36,26 @@ impl Log {
                 }
             }
             (ToKeeper::Dismiss(_), Some(_)) => self.dismiss_keeper(),
-            (ToKeeper::Dismiss(_), None) => {}
+            (ToKeeper::Dismiss(tenure), None) => _ = self.candidacy.early.take_if(|it| it.tenure == tenure),
+        }
+    }
+
+    /// If it has been appointed, and the view is live.
+    pub(super) fn take_up_keeping(&mut self, cx: &mut Context) {
+        let Some(point) = self.server.recovery_point() else { return };
+        if let Some(Appointment { hub, tenure, dismissed }) =
+            self.candidacy.early.take_if(|it| it.tenure.view == point.history.tag().view)
+        {
+            let spares = std::mem::take(&mut self.candidacy.spares);
+            self.keeper = Some(Box::new(Keeper::new(cx, hub, tenure, dismissed, point, spares)));
         }
     }
 
     pub(super) fn dismiss_keeper(&mut self) {
-        self.old_packs.extend(self.keeper.take().and_then(|keeper| keeper.write_under_way()));
+        self.candidacy.early = None;
+        if let Some(keeper) = self.keeper.take() {
+            self.old_packs.extend(keeper.write_under_way());
+            self.candidacy.spares = keeper.into_spares();
+        }
     }
 }

@@ -73,14 +73,16 @@ impl HubLink {
 
     /// In a pair a member marks only what the other has, so there is no store for that.
     pub fn join_store(&mut self, cx: &mut Context, store: &mut FragmentStore) {
-        let Some(id) = cx.store.filter(|_| self.greeted && self.live && self.members > 2) else { return };
+        let Some(id) = cx.store.filter(|_| self.greeted && self.members > 2) else { return };
         if !self.has_named_store && store.has_room_for_bookmark() {
             self.has_named_store = true;
             cx.send(self.hub, ToFanout::InStore(id));
         }
-        if let Some((tenure, epoch)) = store.join(cx).filter(|&news| Some(news) != self.bookmarked) {
-            self.bookmarked = Some((tenure, epoch));
-            cx.send(self.hub, ToFanout::Bookmarked(tenure, epoch));
+        if self.live
+            && let Some((tenure, epoch)) = store.join(cx).filter(|&news| Some(news) != self.bookmarked)
+        {
+            let is_first = self.bookmarked.replace((tenure, epoch)).is_none();
+            cx.send_if(is_first, self.hub, ToFanout::Bookmarked(tenure, epoch));
         }
     }
 

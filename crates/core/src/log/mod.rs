@@ -74,6 +74,7 @@ pub(crate) struct Log {
     roles: Option<LogRoles>,
     /// While this node writes its store.
     keeper: Option<Box<Keeper>>,
+    candidacy: appointment::Candidacy,
     /// Such writes that have outlasted their tenures, with when they began. They show that the disk hangs.
     old_packs: Vec<(OpId, Time)>,
     /// Why this node, as the root of that view, refused a rewrite. It says so in the next view too, which does without.
@@ -99,6 +100,7 @@ impl Log {
             replicas: Replicas::default(),
             roles: None,
             keeper: None,
+            candidacy: Default::default(),
             old_packs: Vec::new(),
             lack_of_room: None,
         }
@@ -201,6 +203,7 @@ impl Log {
         if let Some(writer) = &mut roles.writer {
             writer.go_live(cx, &roles.view, &mut self.replicas, recovery_point);
         }
+        self.take_up_keeping(cx);
         true
     }
 

@@ -103,6 +103,7 @@ impl LogWriter {
         self.first_epoch = recovery_point.first_epoch;
         self.expects_members_until = cx.now + cx.settings.timing.suspect_after / 2;
         self.fanout.go_live(recovery_point.progress());
+        self.fanout.open_stores(cx, view);
         self.fanout.note_earlier_codes(&recovery_point.history);
         if let Some(roster) = recovery_point.history.rosters.last() {
             self.home.trim.wanted_start = roster.last.next();

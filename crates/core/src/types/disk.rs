@@ -82,7 +82,7 @@ pub enum Op {
         parts: Vec<SharedBytes>,
         mark: Vec<u8>,
     },
-    /// For a segment of the store that does not exist yet. That one durably becomes it, with its bytes, if no process can
+    /// For a file of the store that does not exist yet. That segment durably becomes it, with its bytes, if no process can
     /// still write to it. Then it returns the length, in eight bytes. Otherwise it removes that one, and returns nothing.
     Adopt(StoreFile),
     /// First seals all views before that one, for as long as the machine has power. Then returns [`StoreContents`].

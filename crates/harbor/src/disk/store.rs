@@ -219,6 +219,12 @@ impl Store {
         fs::rename(self.path_of(old), self.path_of(file))?;
         drop(opened);
         self.sync_names_beside(file)?;
+        if matches!(file, StoreFile::Marks(_)) {
+            self.sync_names_beside(old)?;
+        }
+        // A new name moves no block, so a file that this process has synced in full needs that no more.
+        let layout = self.synced_layouts.lock().remove(&old);
+        self.synced_layouts.lock().extend(layout.map(|layout| (file, layout)));
         let handle = handle.insert(self.open_file(file, OFlags::empty())?);
         self.sync(file, handle).map(|()| handle.len.to_le_bytes().into())
     }
@@ -248,7 +254,9 @@ impl Store {
             None => segment.insert(self.open_file(file, OFlags::empty())?),
         };
         if parts.is_empty() {
-            self.synced_layouts.lock().retain(|file, _| file.tenure() == tenure);
+            self.synced_layouts
+                .lock()
+                .retain(|&file, _| file.tenure() == tenure || self.path_of(file).exists());
             writer.marks = Some((tenure, self.create_file(marks_file)?));
         } else {
             let pages = writer.pages.refill(parts.iter().map(|part| &part[..]), HUGE_PAGE);

@@ -172,6 +172,21 @@ fn a_segment_is_adopted_only_once_its_old_keeper_can_no_longer_write_it() {
 }
 
 #[test]
+fn a_spare_file_becomes_the_marks_of_a_later_tenure() {
+    let (_dir, mut member, mut keeper) = neighbours();
+    let (spare, next) = (StoreFile::Segment(TENURE, 9), Tenure { view: ViewId(6), id: 1 });
+    keeper.perform(File::Kept(spare), Op::Allocate { len: 2 * ALIGN as u64 }).unwrap();
+    keeper.survey(6);
+    for (file, old) in [(StoreFile::Marks(next), spare), (StoreFile::Segment(next, 0), SEGMENT)] {
+        assert!(!keeper.perform(File::Kept(file), Op::Adopt(old)).unwrap().is_empty());
+    }
+    let keep = Op::Keep { offset: 0, parts: Vec::new(), mark: vec![7; 2 * ALIGN] };
+    assert!(!keeper.perform(File::Kept(StoreFile::Segment(next, 0)), keep).unwrap().is_empty());
+    let found = member.survey(6);
+    assert!(found.marks.contains(&(next, vec![7; 2 * ALIGN].into())) && found.segments == [(next, 0)]);
+}
+
+#[test]
 fn what_a_store_lacks_reads_as_zeros() {
     let (dir, mut member, mut keeper) = neighbours();
     assert!(keeper.keep(3));

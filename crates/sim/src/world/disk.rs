@@ -59,6 +59,8 @@ pub enum DiskTrouble {
     SlowPacks(Duration),
     /// Only the writes of a node's own records do.
     SlowSegments(Duration),
+    /// Only the making of files does.
+    SlowNewFiles(Duration),
     /// No operation begins before this time.
     HungUntil(Time),
     /// Until this time, each read of the log takes so much longer.
@@ -105,6 +107,7 @@ impl DiskModel {
             (Some(DiskTrouble::Slow(extra)), _) | (Some(DiskTrouble::SlowPacks(extra)), Op::Keep { .. }) => {
                 extra
             }
+            (Some(DiskTrouble::SlowNewFiles(extra)), Op::Allocate { .. }) => extra,
             (Some(DiskTrouble::SlowSegments(extra)), Op::Write { .. })
                 if matches!(file, File::Segment(_)) =>
             {

@@ -674,3 +674,51 @@ fn a_salvage_reads_the_stores_and_without_them_does_not_call_itself_complete() {
     let few = story.salvage(&story.save_disks(&[NodeId(0), NodeId(3)]), Vec::new()).unwrap();
     assert!(few.objects == whole.objects && !few.findings.is_complete(), "{:?}", few.findings);
 }
+
+/// Two cells, each with two racks of eight, whose stores have filled a few segments.
+fn large_stores(seed: u64) -> Story {
+    let setup = Setup::new(32).seed(seed).spread(1, 4);
+    let mut story = in_stores(setup.with(|settings| settings.cell_size = Some(16)), None);
+    let (hub, _) = hub_and_others(&story);
+    (0..8 * SEGMENT_PAGES).for_each(|_| _ = story.commit(hub, txn().add("tide", 1)));
+    story.run_for(ms(100));
+    story
+}
+
+#[test]
+fn a_new_view_s_first_writes_wait_for_the_keepers_and_go_to_no_member_s_own_files() {
+    for seed in 0..10 {
+        let mut story = large_stores(seed);
+        let ((hub, others), view) = (hub_and_others(&story), story.view().id);
+        story.kill(hub);
+        story.run_until("there is a new view", |story| story.view().id > view);
+        let booking = story.submit(others[0], txn().set("ship", SHIP));
+        story.expect_commit(booking);
+        story.run_for(ms(1000));
+        for &member in &others {
+            assert!(!story.save_disk(member).contains(&SHIP.to_le_bytes()), "node {member}");
+        }
+        power_cycle(&mut story);
+        story.expect("ship", SHIP);
+    }
+}
+
+/// The simulator refuses one adoption in eight.
+#[test]
+fn keepers_open_most_new_views_with_spare_files_and_wait_for_no_new_one() {
+    let opens_at_once = |seed: &u64| {
+        let mut story = large_stores(*seed);
+        let ((hub, _), view) = (hub_and_others(&story), story.view());
+        let slowness = DiskTrouble::SlowNewFiles(ms(1000));
+        story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, Some(slowness)));
+        story.kill(view.root);
+        await_view_after(&mut story, view.id);
+        let booking = story.submit(hub, txn().set("ship", SHIP));
+        let ended = story.expect_commit(booking);
+        let wait = ended.ended_at - ended.submitted_at;
+        power_cycle(&mut story);
+        story.expect("ship", SHIP);
+        wait < ms(150)
+    };
+    assert!((0..16).filter(opens_at_once).count() >= 6);
+}

@@ -36,6 +36,8 @@ pub(super) struct Fanout {
     /// In the order of the cell's members.
     streams: Vec<MemberStream>,
     stores: Vec<StoreStream>,
+    /// Until then members [wait for their keepers](Fanout::open_stores).
+    stores_open_by: Time,
     /// Whether any member may have stored an epoch, or have a pack that is marked, and not be counted for it.
     has_uncounted: bool,
     rooms: Rooms,
@@ -67,6 +69,7 @@ impl Fanout {
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
             stores: Vec::new(),
+            stores_open_by: Time(0),
             has_uncounted: false,
             rooms: Rooms::new(view),
             fetches: FetchRelay::default(),
@@ -330,7 +333,9 @@ impl Fanout {
                 }
                 continue;
             }
-            if slot.common.is_none() && !cx.may_copy() {
+            let awaits_keeper =
+                cx.now < self.stores_open_by && stream.awaits_first_tenure(&self.stores, epoch);
+            if awaits_keeper || slot.common.is_none() && !cx.may_copy() {
                 stream.is_put_off = true;
                 break;
             }

@@ -41,7 +41,14 @@ impl Fanout {
         self.send_batches(cx, view, member);
     }
 
-    /// The hub itself if it can, since that saves copying the packs.
+    /// As the view goes live. Members that wrote for themselves meanwhile would give the disk many times the work, just
+    /// when there is a backlog, and so hold up the keepers. So they wait for a while.
+    pub fn open_stores(&mut self, cx: &mut Context, view: &View) {
+        self.stores_open_by = cx.now + cx.settings.timing.suspect_after;
+        self.appoint_keepers(cx, view);
+    }
+
+    /// The hub itself if it can, since that saves copying the packs. Else the same as in the last view, who has spare files.
     pub(super) fn appoint_keepers(&mut self, cx: &mut Context, view: &View) {
         for (index, store) in self.stores.iter_mut().enumerate().filter(|(_, store)| store.keeping.is_none())
         {
@@ -102,7 +109,8 @@ impl Fanout {
         if let PlaceInStore::Seated { seat, from } = *share
             && stream.next.max(first) >= from
         {
-            cx.send(stream.member, ToLogServer::Offer { tenure: keeping.tenure, seat, from });
+            let offer = ToLogServer::Offer { tenure: keeping.tenure, seat, from };
+            cx.send_if(cx.now < self.stores_open_by, stream.member, offer);
             *share = if cx.planted(Bug::CountWithoutBookmark) {
                 PlaceInStore::Joined(from)
             } else {
@@ -257,6 +265,17 @@ impl Fanout {
 }
 
 impl MemberStream {
+    /// Whether that epoch will be in a pack of its store's first keeper in this view, if all goes well.
+    pub fn awaits_first_tenure(&self, stores: &[StoreStream], epoch: Epoch) -> bool {
+        self.share.filter(|&(store, _)| stores[store].last_keeper.is_none()).is_some_and(|(_, share)| {
+            match share {
+                PlaceInStore::Waiting => true,
+                PlaceInStore::Seated { from, .. } | PlaceInStore::Offered(from) => from <= epoch,
+                PlaceInStore::Joined(_) => false,
+            }
+        })
+    }
+
     /// Makes sure that the member will be heard after the last epoch that was dealt to it.
     pub fn ping(&mut self, cx: &mut Context) {
         if std::mem::replace(&mut self.pinged_before, self.next) < self.next && self.member != cx.me {

@@ -3,7 +3,7 @@
 //! Invariant: it writes only to files of its own tenure. It removes or adopts another's only if that keeper counts no more, and the
 //! log needs nothing in it.
 
-use super::layout::{HEAD_BYTES, PackHead};
+use super::layout::{HEAD_BYTES, MARK_BYTES, PackHead};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, StoreFile, StoreReaders, Tenure};
 use crate::types::recovery_point::History;
@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A segment is as long as the members' own together, up to so many of those.
 const LONGEST_IN_MEMBERS: u64 = 4;
+/// A tenure is young until it has had so many segments.
+const YOUNG_SEGMENTS: u32 = 4;
 
 /// Overwriting a file is much quicker than growing one, so segments are allocated ahead and used again.
 pub(super) struct OwnSegments {
@@ -21,6 +23,8 @@ pub(super) struct OwnSegments {
     /// Oldest first, each with its last epoch.
     full: VecDeque<(KeptSegment, Epoch)>,
     free: VecDeque<KeptSegment>,
+    /// Too short for packs. It is to be the next tenure's file of marks.
+    for_marks: Option<u32>,
     count: u32,
     /// Removing a file can hold up the whole disk while its blocks are discarded, so they go one at a time. With the
     /// segment that it is to become, if it is adopted.
@@ -33,9 +37,18 @@ struct KeptSegment {
     len: u64,
 }
 
+/// The unused files of a process's last tenure. With them its next one needs no new file, whose sync may take seconds.
+#[derive(Default)]
+pub(in crate::log) struct SpareFiles {
+    pub(super) marks: Option<StoreFile>,
+    pub(super) segments: Vec<StoreFile>,
+}
+
 /// The files of earlier keepers.
 #[derive(Default)]
 pub(super) struct Leftovers {
+    /// Known to be unused, so their heads need no reading.
+    spares: Vec<StoreFile>,
     tenures: BTreeMap<Tenure, Leftover>,
     unread: Vec<(Tenure, u32)>,
     reading: Option<(OpId, Tenure, u32)>,
@@ -52,20 +65,31 @@ struct Leftover {
 }
 
 impl OwnSegments {
-    /// The first is short, so that it is soon ready.
-    pub fn new(cx: &mut Context, tenure: Tenure) -> OwnSegments {
-        let open = KeptSegment { segment: 0, len: cx.settings.limits.segment_bytes };
+    /// Unless the first was adopted with some length, it is short, so that it is soon ready.
+    pub fn new(cx: &mut Context, tenure: Tenure, adopted: Option<u64>) -> OwnSegments {
+        let open = KeptSegment { segment: 0, len: adopted.unwrap_or(cx.settings.limits.segment_bytes) };
         let segments = OwnSegments {
             tenure,
             open,
             offset: 0,
             full: VecDeque::new(),
             free: VecDeque::new(),
+            for_marks: None,
             count: 1,
             tidying: None,
         };
-        cx.disk(segments.file(), Op::Allocate { len: open.len });
+        if adopted.is_none() {
+            cx.disk(segments.file(), Op::Allocate { len: open.len });
+        }
         segments
+    }
+
+    pub fn into_spares(self) -> SpareFiles {
+        let file = |segment| StoreFile::Segment(self.tenure, segment);
+        SpareFiles {
+            marks: self.for_marks.map(file),
+            segments: self.free.iter().rev().map(|free| file(free.segment)).collect(),
+        }
     }
 
     pub fn segment(&self) -> u32 {
@@ -93,11 +117,19 @@ impl OwnSegments {
         self.offset = 0;
     }
 
-    /// Call it after a write, so that the write does not wait for it.
-    pub fn prepare(&mut self, cx: &mut Context, members: usize) {
-        if self.free.is_empty() && self.offset > self.open.len / 8 {
+    /// Call it after a write, so that the write does not wait for it. A large store keeps one more for the next view,
+    /// once the backlog of this one's start is over.
+    pub fn prepare(&mut self, cx: &mut Context, members: usize, is_short_of_room: bool) {
+        let keeps_spares = length_in_members(members) > 1 && self.count > YOUNG_SEGMENTS && !is_short_of_room;
+        if self.free.len() <= usize::from(keeps_spares) && self.offset > self.open.len / 8 {
             let next = self.allocate(cx, members);
             self.free.push_back(next);
+        }
+        if keeps_spares && self.for_marks.is_none() {
+            let segment = self.next_number();
+            let file = File::Kept(StoreFile::Segment(self.tenure, segment));
+            cx.disk(file, Op::Allocate { len: MARK_BYTES as u64 });
+            self.for_marks = Some(segment);
         }
     }
 
@@ -141,10 +173,14 @@ impl OwnSegments {
 
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
         if let Some((_, Some(segment))) = self.tidying.take_if(|(tidying, _)| *tidying == op)
-            && let Ok(len) = data.try_into().map(u64::from_le_bytes)
+            && let Some(len) = adopted_len(data)
         {
-            cx.reached(Rare::KeeperAdoptsSegment);
-            self.free.push_back(KeptSegment { segment, len: len - len % ALIGN as u64 });
+            if len > MARK_BYTES as u64 {
+                cx.reached(Rare::KeeperAdoptsSegment);
+                self.free.push_back(KeptSegment { segment, len });
+            } else {
+                cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Remove);
+            }
         }
     }
 
@@ -163,13 +199,22 @@ impl OwnSegments {
 
     fn allocate(&mut self, cx: &mut Context, members: usize) -> KeptSegment {
         let least = cx.settings.limits.segment_bytes;
-        let most = least * (members as u64 / 4).clamp(1, LONGEST_IN_MEMBERS);
+        let most = least * length_in_members(members);
         // All stores fill at one rate. With segments of one length, those of one disk would all write their zeros at once.
         let len = most - cx.rng.u64(..=(most - least) / 2 / ALIGN as u64) * ALIGN as u64;
         let segment = self.next_number();
         cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Allocate { len });
         KeptSegment { segment, len }
     }
+}
+
+fn length_in_members(members: usize) -> u64 {
+    (members as u64 / 4).clamp(1, LONGEST_IN_MEMBERS)
+}
+
+/// From the result of an [`Op::Adopt`], if the file was to be had.
+pub(super) fn adopted_len(result: &[u8]) -> Option<u64> {
+    result.try_into().ok().map(u64::from_le_bytes).map(|len| len - len % ALIGN as u64)
 }
 
 impl Leftovers {
@@ -179,8 +224,9 @@ impl Leftovers {
         own: Tenure,
         dismissed: &[(Tenure, Epoch)],
         contents: StoreContents,
+        spares: Vec<StoreFile>,
     ) -> Leftovers {
-        let mut leftovers = Leftovers::default();
+        let mut leftovers = Leftovers { spares, ..Leftovers::default() };
         let all =
             contents.marks.iter().map(|(tenure, _)| tenure).chain(contents.segments.iter().map(|it| &it.0));
         for &tenure in all {
@@ -190,7 +236,10 @@ impl Leftovers {
             }
         }
         leftovers.unread = contents.segments;
-        leftovers.unread.retain(|(tenure, _)| leftovers.tenures.contains_key(tenure));
+        leftovers.unread.retain(|&(tenure, segment)| {
+            leftovers.tenures.contains_key(&tenure)
+                && !leftovers.spares.contains(&StoreFile::Segment(tenure, segment))
+        });
         leftovers.read_next(cx);
         leftovers
     }
@@ -216,15 +265,16 @@ impl Leftovers {
         });
     }
 
-    /// About how many of their segments the log needs.
+    /// About how many of their segments the log needs. Those whose heads are unread count.
     fn in_use(&self, log_start: Epoch) -> usize {
-        self.tenures.values().map(|leftover| leftover.segments.range(log_start..).count()).sum()
+        let needed = self.tenures.values().map(|leftover| leftover.segments.range(log_start..).count());
+        needed.sum::<usize>() + self.unread.len()
     }
 
     /// A file of which a log with this history and start needs nothing.
     fn take_dead(&mut self, cx: &mut Context, history: &History, log_start: Epoch) -> Option<StoreFile> {
-        if self.reading.is_some() {
-            return None;
+        if self.reading.is_some() || !self.spares.is_empty() {
+            return self.spares.pop();
         }
         let dead = self.tenures.iter_mut().find_map(|(&tenure, leftover)| {
             let is_all_dead = match leftover.end {

@@ -3,12 +3,12 @@
 //! Invariant: it frees only what a mark of its own says is trimmed, and only if no seal came before that mark. So a member
 //! that has sealed the store can explain whatever it then finds missing.
 
-use super::files::{Leftovers, OwnSegments};
+use super::files::{Leftovers, OwnSegments, SpareFiles, adopted_len};
 use super::layout::{
     LISTED_IN_HEAD, LISTED_IN_MARK, LONGEST_ROSTER, PackEntry, PackHead, PackPlace, Slices, StoreMark,
 };
 use crate::context::Context;
-use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, Tenure, YES};
+use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, StoreFile, Tenure, YES};
 use crate::types::messages::{Pack, ToFanout};
 use crate::types::recovery_point::{History, Progress, RecoveryPoint};
 use crate::types::{Epoch, NodeId, Rare, Time, ViewId};
@@ -33,9 +33,28 @@ pub(in crate::log) struct Keeper {
 }
 
 enum KeeperStage {
-    Surveying(OpId, Vec<(Tenure, Epoch)>),
+    Opening(Opening),
     Writing(OwnSegments, Leftovers),
     Resigned,
+}
+
+/// It adopts a spare file for its marks and one for its first segment, and then surveys the store.
+struct Opening {
+    dismissed: Vec<(Tenure, Epoch)>,
+    spare_segments: Vec<StoreFile>,
+    marks: Option<OpId>,
+    segment: Option<OpId>,
+    segment_len: Option<u64>,
+    survey: Option<OpId>,
+}
+
+impl Opening {
+    fn survey_when_ready(&mut self, cx: &mut Context) {
+        if self.marks.or(self.segment).or(self.survey).is_none() {
+            self.survey =
+                Some(cx.disk(File::Store, Op::Survey { seals_before: ViewId(0), lists_segments: true }));
+        }
+    }
 }
 
 impl Keeper {
@@ -46,13 +65,24 @@ impl Keeper {
         tenure: Tenure,
         dismissed: Vec<(Tenure, Epoch)>,
         point: &RecoveryPoint,
+        mut spares: SpareFiles,
     ) -> Keeper {
-        let survey = cx.disk(File::Store, Op::Survey { seals_before: ViewId(0), lists_segments: true });
+        let mut adopt =
+            |spare: Option<StoreFile>, file| spare.map(|old| cx.disk(File::Kept(file), Op::Adopt(old)));
+        let mut opening = Opening {
+            dismissed,
+            marks: adopt(spares.marks, StoreFile::Marks(tenure)),
+            segment: adopt(spares.segments.pop(), StoreFile::Segment(tenure, 0)),
+            spare_segments: spares.segments,
+            segment_len: None,
+            survey: None,
+        };
+        opening.survey_when_ready(cx);
         Keeper {
             tenure,
             hub,
             history: point.history.clone(),
-            stage: KeeperStage::Surveying(survey, dismissed),
+            stage: KeeperStage::Opening(opening),
             queue: VecDeque::new(),
             recent: VecDeque::new(),
             progress: point.progress(),
@@ -65,6 +95,14 @@ impl Keeper {
     /// With when it began.
     pub fn write_under_way(&self) -> Option<(OpId, Time)> {
         self.writing
+    }
+
+    pub fn into_spares(self) -> SpareFiles {
+        if let KeeperStage::Writing(segments, _) = self.stage {
+            segments.into_spares()
+        } else {
+            SpareFiles::default()
+        }
     }
 
     /// Of the segments that wait to be written.
@@ -84,13 +122,14 @@ impl Keeper {
 
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
         match &mut self.stage {
-            KeeperStage::Surveying(survey, dismissed) if *survey == op => {
+            KeeperStage::Opening(opening) if opening.survey == Some(op) => {
                 let contents = StoreContents::decode(data);
                 if contents.sealed_before > self.tenure.view {
                     return self.resign(cx);
                 }
-                let leftovers = Leftovers::new(cx, self.tenure, dismissed, contents);
-                let segments = OwnSegments::new(cx, self.tenure);
+                let spares = std::mem::take(&mut opening.spare_segments);
+                let leftovers = Leftovers::new(cx, self.tenure, &opening.dismissed, contents, spares);
+                let segments = OwnSegments::new(cx, self.tenure, opening.segment_len);
                 let file = segments.file();
                 self.stage = KeeperStage::Writing(segments, leftovers);
                 self.keep(cx, file, 0, Vec::new());
@@ -111,7 +150,15 @@ impl Keeper {
                 leftovers.disk_done(cx, op, data);
                 segments.disk_done(cx, op, data);
             }
-            KeeperStage::Surveying(..) | KeeperStage::Resigned => {}
+            KeeperStage::Opening(opening) => {
+                opening.marks.take_if(|adoption| *adoption == op);
+                if opening.segment.take_if(|adoption| *adoption == op).is_some() {
+                    opening.segment_len =
+                        adopted_len(data).inspect(|_| cx.reached(Rare::KeeperAdoptsSegment));
+                }
+                opening.survey_when_ready(cx);
+            }
+            KeeperStage::Resigned => {}
         }
     }
 
@@ -168,7 +215,7 @@ impl Keeper {
         cx.reached(Rare::PackKept);
         self.keep(cx, file, offset, parts);
         if let KeeperStage::Writing(segments, _) = &mut self.stage {
-            segments.prepare(cx, members);
+            segments.prepare(cx, members, self.is_short_of_room);
         }
     }
 

@@ -23,7 +23,7 @@ pub(in crate::log) const LONGEST_ROSTER: usize = 512;
 pub(in crate::log) const HEAD_BYTES: usize = 3 * ALIGN;
 pub(in crate::log) const LISTED_IN_MARK: usize = 8;
 /// Each sector of it is a whole copy. A torn write leaves each old or new, so only damage spoils all.
-const MARK_BYTES: usize = 2 * ALIGN;
+pub const MARK_BYTES: usize = 2 * ALIGN;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 const PREFIX: usize = 2 * size_of::<u32>();
 

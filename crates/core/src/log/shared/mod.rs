@@ -11,5 +11,6 @@ pub(super) mod layout;
 mod reader;
 mod walk;
 
+pub(super) use files::SpareFiles;
 pub(super) use keeper::Keeper;
 pub(super) use reader::{SeatOffer, StoreNews, StoreReader};
