@@ -293,7 +293,7 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         let usual =
             Usual { delay: self.usual_delay, sync: (!self.most_disks_are_slow).then_some(self.usual_sync) };
-        peer.speed.note_answer(cx, cx.now - sent, load, peer.slowest, usual);
+        peer.speed.note_answer(cx, sent, load, peer.slowest, usual);
     }
 
     /// Marks those who have been silent for too long, and the leader if it lags.
@@ -411,7 +411,7 @@ impl FailureDetector {
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.may_be_stalled(cx.now, cx.timeouts))
         {
             cx.node.reached(Rare::SilentNodeAnsweredByAnotherWay);
-            peer.asked = None;
+            (peer.asked, peer.speed.vouched_at) = (None, cx.now);
         }
     }
 

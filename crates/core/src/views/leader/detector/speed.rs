@@ -19,6 +19,8 @@ pub(in crate::views::leader) struct Speed {
     pub disk_lag: Lag,
     slow_disk_until: Time,
     is_needed: bool,
+    /// When it last answered by another way, while its link stood still. Such a stall delays no commit.
+    pub vouched_at: Time,
 }
 
 /// The medians of all voters.
@@ -33,11 +35,12 @@ impl Speed {
     pub(super) fn note_answer(
         &mut self,
         cx: &ControlContext,
-        round_trip: Duration,
+        sent: Time,
         load: Load,
         slowest: Duration,
         usual: Usual,
     ) {
+        let round_trip = cx.now - sent;
         self.round_trip = round_trip;
         self.note_sync(cx, load);
         // Whoever took over its work would be as late.
@@ -45,12 +48,13 @@ impl Speed {
         let work = Duration::from_micros(if is_in_bulk { 0 } else { load.work_us.into() });
         let late = |took: Duration, usual| took.saturating_sub(usual + work.max(usual));
         let late_by = late(round_trip, usual.delay);
-        for (lag, period) in [(&mut self.lag, cx.timeouts.lag_period), (&mut self.long_lag, cx.timeouts.calm)]
-        {
-            match is_in_bulk {
-                true => lag.note_in_bulk(cx.now, round_trip, late_by, period),
-                false => lag.note(cx.now, late_by, period),
-            }
+        let note = |lag: &mut Lag, late_by, period| match is_in_bulk {
+            true => lag.note_in_bulk(cx.now, round_trip, late_by, period),
+            false => lag.note(cx.now, late_by, period),
+        };
+        note(&mut self.lag, late_by, cx.timeouts.lag_period);
+        if sent > self.vouched_at {
+            note(&mut self.long_lag, late_by, cx.timeouts.calm);
         }
         // A long poll puts off the start of a write, and the news of its end. But it delays the node's answers as much.
         let polls = if is_in_bulk { 2 * slowest } else { Duration::ZERO };
