@@ -1,7 +1,8 @@
 # A slow role holder hands over
 
-**Decision.** A hub, site or root whose heartbeats are answered some 25 ms later than its peers', for 0.8 s, hands its roles over, unless its own work explains that. So does one whose disk is 100 ms slower for 4 s.
-The code is `crates/core/src/views/leader/{lag,slow_holders}.rs`, and the stories are in `crates/sim/tests/slow_holders.rs`.
+**Decision.** A hub, site or root whose heartbeats are answered some 25 ms later than its peers', for 0.8 s, hands its roles over, unless its own work explains that.
+So does one that is as late [on average](#a-node-that-keeps-standing-still) for some 12 s, and one whose disk is 100 ms slower for 4 s.
+The code is `crates/core/src/views/leader/{lag,slow_holders,detector/speed}.rs`, and the stories are in `crates/sim/tests/slow_holders.rs`.
 
 ## The problem
 Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slower, and p99 goes from 31 ms to 1 or 2 s for as long as that lasts. [The leader's rule](slow-nodes.md) wanted 100 ms, and wanted it
@@ -41,6 +42,22 @@ With 0.4 s, three roots in one overloaded run lagged by 32 to 51 ms, and by unde
 In [`limp.toml` on real machines](failovers.md#against-the-targets) all 16 slow holders still handed over, with the first version. The second does as well as the first in the simulator.
 
 The price: a role holder under full load whose processor is only two or three times slower than its peers' keeps its role.
+
+## A node that keeps standing still
+A hub that stood still for 330 ms of each second kept its roles for good, and everybody's p99 was 320 ms. It was 54 ms late on average, as with a slow link, but never in four short periods in a row.
+
+So the same lag is also averaged over periods of 4 s. The node is slow if its mean over the last four, without the worst, is over the limit. That limit rises with its peers' own such means, so hosts that all stall end no view.
+A stall that comes more seldom than that must be so long, to cost as much, that the timeout ends it. One judge now gives each node its verdict: quick, doubtful or slow.
+
+| Option | Verdict |
+|---|---|
+| Drop the worst period of the four short ones, and take the mean | Two stalls of 200 ms in a row would end a view |
+| The least of four long periods | It misses a stall of a second in every five, which the timeout comes to allow as it adapts |
+| A debt that grows with lateness and leaks at the limit | It needs the peers' long means too, and is a second kind of state |
+| Weigh long stalls more, by the root of the mean square | It follows p99 better. But a host that stalls for 250 ms in every 5 s would lose its roles, and those that we rent do that |
+
+**Our first version ended a view** in which a machine's link to the leader stalled twice for 1.5 s. Commits go round such a link, so they had not waited. An answer now counts for nothing here if the node had meanwhile answered by another way.
+A node's record starts afresh when it gets a role, since it then runs at another priority. A standby is not judged so: it delays nobody.
 
 ## Measured
 `limp.toml` on 200,000 objects: the main stream's p99 in ms, by second from the fault. One run each. The real processes ran at 0.4 of the rate, on a 32-core virtual machine at a load average of 70.

@@ -67,6 +67,7 @@ The first fix goes by whether a member names a store, not by whether it has join
 - **A keeper adopts the segments of earlier tenures** as the log is trimmed past them, by renaming them. Before, it removed those and zeroed new ones, which doubled the disk's bytes for a log's length after each change of view.
   The old keeper may be frozen with such a file open. So whoever may write a segment holds a shared `flock` on it, and has checked its name since. One that cannot be locked exclusively is removed, as before.
   To work out from the files' ages which one a frozen keeper writes next would need no lock, but would tie safety to the order of a free list.
+- **A view's first keeper is waited for,** and opens with spare files. [Otherwise no keeper came back](store-failover.md) after a change of view.
 - **The log was trimmed for the home whose cell stored it best.** An epoch takes a page in each store, and on each disk of a member that writes for itself. So one cell's log could be many times another's, and the log starts only where every home has come to. A hub whose cell's log was far too long then made epochs for ever, in vain.
   It now tells the others where it wants the start (`CellState::trims_to`). Two of 700 random runs showed it, once members no longer caught up by checkpoints.
 - A member that had a seat in a tenure and wrote for itself never counted as having heard of a trim, which also kept an idle cluster logging.
