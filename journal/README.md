@@ -186,6 +186,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Ageing](ageing.md) | When a token, a placeholder or a script ends |
 | [Collections](collections.md), [writing large ones](collection-writes.md), [scans](scans.md) | A queue and an ordered map made of objects; walking all keys |
 | [Tables](tables.md) | Rows with indexes, stripes, and splits that are put off |
+| [Streams](streams.md) | Recent records in the key's object, and older ones in the tree |
 | [Restoring to a moment](restoring-to-a-moment.md) | A backup that follows the feed keeps writes as they are stored, so a replay knows of no kind of value |
 | [Messages](messages.md) | Publish/subscribe as notes in the feed: sent exactly if their transaction commits, with no lock and no set-up |
 | [Records](records.md) | Types as data, by which JSON is checked; exports and imports |

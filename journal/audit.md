@@ -82,6 +82,7 @@ So do six kinds of client, so that every old seed keeps its load.
 | `--large` | Write 15 MB at a time |
 | `--library` | Use typed values, deadlines, undeclared bodies and procedures on the Redis clients' keys. They need nodes that embed the library: `--harbor target/release/examples/library_node` |
 | `--queues` | Wait in blocking pops, on lists and sorted sets |
+| `--streams` | Add to streams, follow them, and work them off in a group, with claims. [What is checked](streams.md#how-we-know) |
 | `--collectors` | Share a hash, a set, a sorted set and lists, each of up to some hundred objects |
 
 `--guests` are processes that run the library's transactions on the same keys, and share tokens. Half of them are killed and frozen throughout the episodes.

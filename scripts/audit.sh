@@ -15,6 +15,7 @@ status=0
     --clients 8 --library 2 --queues 2 --wide 1 --long 1 --quitters 2 --repeaters 2 --arrivals 30 || status=$?
 "$built/harbor-audit" local --nodes 5,24 --tick-ms 5 --clients 120 --queues 2 || status=$?
 "$built/harbor-audit" local --nodes 5,24 --tick-ms 5 --clients 120 --stores || status=$?
+"$built/harbor-audit" local --nodes 5 --streams 2 || status=$?
 "$built/harbor-audit" local --hard --nodes 5 --stores || status=$?
 "$built/harbor-audit" local --nodes 5,12 --cell-size 4 --tick-ms 5 --clients 120 --stores --guests 6 || status=$?
 exit $status

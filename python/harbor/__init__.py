@@ -39,6 +39,7 @@ from ._native import log_to_stderr
 from ._node import Harbor
 from ._results import Follow, Pending
 from ._scan import Entry, Scan
+from ._stream import Consumer, Delivery, Group, Stream, StreamGroup, StreamId
 from ._table import Index, Select, Table
 from ._tx import Tx
 from ._values import Object
@@ -50,7 +51,9 @@ __all__ = [
     "Commit",
     "Commits",
     "ConfigError",
+    "Consumer",
     "DeadlineMissed",
+    "Delivery",
     "Duplicate",
     "Edit",
     "EncodingError",
@@ -58,6 +61,7 @@ __all__ = [
     "Error",
     "FeedGap",
     "Follow",
+    "Group",
     "Harbor",
     "Index",
     "Map",
@@ -73,6 +77,9 @@ __all__ = [
     "Retry",
     "Scan",
     "Select",
+    "Stream",
+    "StreamGroup",
+    "StreamId",
     "Subscriber",
     "Table",
     "TableError",

@@ -26,7 +26,7 @@ class _Collection(Named):
         "a collection has no one value to get, set, delete or follow. Use its own methods; "
         "to wait for a change, read it in a body and call `tx.retry()`, as `Queue.take_front` does"
     )
-    _handle: _native.QueueHandle | _native.MapHandle | _native.TableHandle
+    _handle: _native.QueueHandle | _native.MapHandle | _native.TableHandle | _native.StreamHandle
 
     def clear(self, tx: Tx) -> None:
         """Removes all items, however many, at the cost of one. A table keeps its indexes."""
@@ -36,7 +36,7 @@ class _Collection(Named):
         return tx._ask("collection", self._handle, *request)
 
 
-class _Counted(_Collection):
+class Counted(_Collection):
     __slots__ = ()
 
     def len(self, tx: Tx) -> int:
@@ -99,7 +99,7 @@ def as_pairs(entries: Iterable[tuple[K, T]]) -> Iterable[tuple[K, T]]:
     return entries
 
 
-class Queue(_Counted, Generic[T]):
+class Queue(Counted, Generic[T]):
     """A double-ended queue under a key, with items of a type that an `Object` could have. To Redis it is a list.
 
     `upgrade_from` and `or_unchecked` are as for an `Object`.
@@ -173,7 +173,7 @@ class Queue(_Counted, Generic[T]):
         return tx._all_or_nothing(lambda: [self._items.decode(item) for item in self._ask(tx, f"pop_{end}")])
 
 
-class Map(_Counted, Keyed[K, T]):
+class Map(Counted, Keyed[K, T]):
     """An ordered map under a key. Its keys are of `int`, `float`, `bool`, `str`, `bytes`, or tuples of those.
 
     If `keys` names them, they may also be of `datetime`, `date` and `UUID`. A time with a zone comes back in UTC.

@@ -19,11 +19,11 @@ T = TypeVar("T")
 class Edit(Generic[T]):
     """One change to a collection.
 
-    put: The entry `key` of a map, a table or a hash has `value`.
+    put: The entry `key` of a map, a table, a hash or a stream has `value`. A stream's `key` is the text of its id.
     add: A set has the member `key`, and in a sorted set it has `score`.
     remove: The entry or the member `key` is gone.
     splice: Counting from one `end` of a queue, so many items are `skipped`, and the next so many are `removed`. In their
-        place are `items`, in the queue's order. A sorted set loses a long range so, in its order.
+        place are `items`, in the queue's order. A sorted set loses a long range so, in its order, and a stream its first entries.
     """
 
     what: Literal["put", "add", "remove", "splice"]
@@ -62,7 +62,7 @@ class Change(Generic[T]):
 
     what: Literal["set", "deleted", "edited", "read_again", "cleared"]
     key: bytes
-    kind: Literal["object", "queue", "map", "hash", "set", "sorted set", "table"] = "object"
+    kind: Literal["object", "queue", "map", "hash", "set", "sorted set", "table", "stream"] = "object"
     expires: float | None = None
     had_expired: bool = False
     _value: _native.Unread | None = field(default=None, repr=False)

@@ -22,7 +22,7 @@ class Entry(Named, Generic[T]):
         self.key, self._listed, self._codec = listed.key(), listed, codec
 
     @property
-    def kind(self) -> Literal["object", "queue", "map", "table", "hash", "set", "sorted set"]:
+    def kind(self) -> Literal["object", "queue", "map", "table", "stream", "hash", "set", "sorted set"]:
         """Only Redis clients make the last three."""
         return self._listed.kind()
 

@@ -1,6 +1,7 @@
 //! [Requests](crate::requests) of a queue or a map: `("collection", handle, name, arguments...)`.
 
 use crate::requests::{Reply, Request, list, none, unknown, with};
+use crate::streams::{self, StreamHandle};
 use crate::tables::{self, TableHandle};
 use crate::values::{from_python, to_key};
 use ciborium::Value;
@@ -37,6 +38,9 @@ pub fn parse(words: &Bound<PyTuple>) -> PyResult<Request> {
     let (name, argument) = (name.cast::<PyString>()?.to_str()?, |index| words.get_item(3 + index));
     if let Ok(table) = handle.cast::<TableHandle>() {
         return tables::parse(table.get().0.clone(), name, argument);
+    }
+    if let Ok(stream) = handle.cast::<StreamHandle>() {
+        return streams::parse(stream.get(), name, argument);
     }
     match handle.cast::<QueueHandle>() {
         Ok(queue) => of_queue(queue.get().0.clone(), name, argument),
@@ -109,7 +113,7 @@ pub fn bounds<T>(start: Option<T>, end: Option<T>) -> (std::ops::Bound<T>, std::
     (start.map_or(Unbounded, Included), end.map_or(Unbounded, Excluded))
 }
 
-fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
+pub fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
     Ok(limit.extract::<Option<usize>>()?.unwrap_or(usize::MAX))
 }
 

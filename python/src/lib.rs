@@ -17,6 +17,7 @@ mod interpreter;
 mod node;
 mod requests;
 mod stored;
+mod streams;
 mod tables;
 mod values;
 mod walks;
@@ -35,6 +36,8 @@ mod native {
     use crate::node::{Node, Walk, log_to_stderr};
     #[pymodule_export]
     use crate::stored::{Stored, may_have_stored};
+    #[pymodule_export]
+    use crate::streams::StreamHandle;
     #[pymodule_export]
     use crate::tables::TableHandle;
     #[pymodule_export]

@@ -189,6 +189,9 @@ impl fmt::Display for Verdict {
         if !self.history.collection_calls.is_empty() {
             write!(f, "; {} calls on collections", self.history.collection_calls.len())?;
         }
+        if !self.history.stream_calls.is_empty() {
+            write!(f, "; {} calls on streams", self.history.stream_calls.len())?;
+        }
         if let Some(stretches) = self.history.mirrors.first() {
             let commits: usize = stretches.iter().map(Vec::len).sum();
             write!(f, "; a mirror took {commits} commits, with {} gaps", stretches.len() - 1)?;

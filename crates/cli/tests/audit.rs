@@ -44,6 +44,12 @@ fn five_nodes_keep_every_promise_to_blocking_pops_and_large_collections() {
 }
 
 #[test]
+fn five_nodes_keep_every_promise_to_streams() {
+    let history = run_with(5, Clients { streams: 2, ..Clients::default() }, &[Minority, Flurry, Blackout]);
+    assert!(history.stream_calls.len() >= 100, "too little load");
+}
+
+#[test]
 fn five_nodes_keep_every_promise_to_mirrors_of_the_feed() {
     let further = Clients { mirrors: 2, ..Clients::default() };
     let history = run_with(5, further, &[Minority, Blackout, Membership, Partition, Restores]);

@@ -41,7 +41,7 @@ struct GuestPort {
 }
 
 /// A connection, with or without TLS.
-trait Stream: AsyncRead + AsyncWrite + Unpin + Send {
+trait AnyStream: AsyncRead + AsyncWrite + Unpin + Send {
     fn tcp(&self) -> &TcpStream;
     fn into_parts(self: Box<Self>) -> (TcpStream, Option<rustls::Connection>);
 }
@@ -99,7 +99,7 @@ impl GuestPort {
 
     async fn greet(self: Arc<Self>, stream: TcpStream, address: SocketAddr) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let mut stream: Box<dyn Stream> = match &self.tls {
+        let mut stream: Box<dyn AnyStream> = match &self.tls {
             Some((acceptor, _)) => Box::new(tokio_rustls::TlsStream::from(acceptor.accept(stream).await?)),
             None => Box::new(stream),
         };
@@ -165,7 +165,7 @@ impl GuestPort {
     }
 
     /// Says the guest's hello to that hub, whose answer is then for the guest.
-    async fn call(&self, hub: NodeId, hello: GuestHello) -> Result<Box<dyn Stream>, Rebuff> {
+    async fn call(&self, hub: NodeId, hello: GuestHello) -> Result<Box<dyn AnyStream>, Rebuff> {
         // Otherwise a wrong address could make a circle.
         if hello.is_piped {
             return Err(Rebuff::Unreachable(hub));
@@ -175,7 +175,7 @@ impl GuestPort {
             let stream = crate::net::connect(&self.resolver, &address).await?;
             crate::os::withhold_socket(&stream);
             stream.set_nodelay(true)?;
-            let mut stream: Box<dyn Stream> = match &self.tls {
+            let mut stream: Box<dyn AnyStream> = match &self.tls {
                 Some((_, tls)) => {
                     Box::new(tokio_rustls::TlsStream::from(tls.connect(tls::server_name(hub), stream).await?))
                 }
@@ -187,12 +187,12 @@ impl GuestPort {
     }
 }
 
-async fn say(stream: &mut Box<dyn Stream>, message: &impl serde::Serialize) -> io::Result<()> {
+async fn say(stream: &mut Box<dyn AnyStream>, message: &impl serde::Serialize) -> io::Result<()> {
     stream.write_all(&hello::encode(message)?).await?;
     stream.flush().await
 }
 
-fn pipe(mut guest: Box<dyn Stream>, mut hub: Box<dyn Stream>, passes: [Arc<()>; 2]) -> io::Result<()> {
+fn pipe(mut guest: Box<dyn AnyStream>, mut hub: Box<dyn AnyStream>, passes: [Arc<()>; 2]) -> io::Result<()> {
     for stream in [&guest, &hub] {
         crate::net::configure(&socket2::SockRef::from(stream.tcp()))?;
     }
@@ -203,7 +203,7 @@ fn pipe(mut guest: Box<dyn Stream>, mut hub: Box<dyn Stream>, passes: [Arc<()>; 
     Ok(())
 }
 
-impl Stream for TcpStream {
+impl AnyStream for TcpStream {
     fn tcp(&self) -> &TcpStream {
         self
     }
@@ -213,7 +213,7 @@ impl Stream for TcpStream {
     }
 }
 
-impl Stream for tokio_rustls::TlsStream<TcpStream> {
+impl AnyStream for tokio_rustls::TlsStream<TcpStream> {
     fn tcp(&self) -> &TcpStream {
         self.get_ref().0
     }

@@ -108,7 +108,7 @@ pub use api::inspect::{self, Inspect};
 pub use api::{Entry, Follow, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
 pub use backup::salvage::salvage;
 pub use body::{Object, Savepoint, Tx};
-pub use collections::{Index, Map, Queue, Table};
+pub use collections::{Index, Map, Queue, Stream, StreamGroup, StreamId, Table};
 pub use config::{Config, NodeConfig};
 pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};

@@ -61,7 +61,7 @@ macro_rules! caught {
             | Bug::ReadOnInThePresent | Bug::ReadLongAcrossSnapshots | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
             | Bug::KeepNoPatchOfDeletion | Bug::PublishOnSnapshot
-            | Bug::SkipStripe | Bug::LeaveOldIndexEntry | Bug::WriteUnseenByLoad
+            | Bug::SkipStripe | Bug::LeaveOldIndexEntry | Bug::WriteUnseenByLoad | Bug::DeliveryIsNotPending
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };
 }
@@ -169,6 +169,14 @@ fn letting_the_log_outgrow_its_budget() {
         println!("{bug:?}: seed {seed}");
         random::wear(seed, |_| {});
     }
+}
+
+#[test]
+fn the_runs_with_a_stream_catch_its_planted_bug() {
+    let plant = |setup: &mut harbor_sim::Setup| setup.settings.planted = Some(Bug::DeliveryIsNotPending);
+    let failed =
+        (500..600).find_map(|seed| random::run(seed, Skew::Collections, plant).err()).expect("it is caught");
+    assert!(failed.message.contains("a stream is wrong"), "{failed}");
 }
 
 #[test]

@@ -97,6 +97,11 @@ fn a_table_agrees_with_its_indexes_and_leaves_nothing_under_random_faults() {
 }
 
 #[test]
+fn a_stream_and_its_group_stay_whole_and_leave_nothing_under_random_faults() {
+    all_pass_from(500, 40, Skew::Collections);
+}
+
+#[test]
 fn nobody_starves_while_clients_keep_coming() {
     all_pass(500, Skew::Arrivals);
 }

@@ -27,7 +27,23 @@ const STORED: [(&str, &[&str]); 3] = [
             "StoreMark",
         ],
     ),
-    ("harbor", &["ChangesHead", "Frame", "Header", "KeyNote", "NodeHeader", "Receipt", "Schema", "Tally"]),
+    (
+        "harbor",
+        &[
+            "ChangesHead",
+            "Consumer",
+            "Delivery",
+            "Frame",
+            "Group",
+            "Header",
+            "KeyNote",
+            "NodeHeader",
+            "Receipt",
+            "Schema",
+            "StreamHead",
+            "Tally",
+        ],
+    ),
     ("redis", &["Reply"]),
 ];
 

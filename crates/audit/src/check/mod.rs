@@ -6,6 +6,7 @@ mod feed;
 mod messages;
 mod order;
 mod service;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -50,6 +51,10 @@ pub enum Promise {
     PopSeesTheQueue,
     /// It holds just what some number of each writer's steps leave.
     CollectionIsWhole,
+    /// It has each job that was added, once, in the order of time. No reader skips one, or sees another.
+    StreamIsWhole,
+    /// A group delivers each entry anew once, and just one acknowledgement finds it pending.
+    EntryIsPendingUntilAcknowledged,
     /// `KEYS`, `SCAN` and `DBSIZE` show every collection, and none of its parts.
     OnlyKeysAreListed,
     /// Once and whole, in an order that explains what they read; or else it says that there is a gap, after a restore.
@@ -76,6 +81,7 @@ pub fn check(history: &History, answer_within: Duration) -> Vec<Violation> {
     service::check(history, answer_within, &mut found);
     waiting::check(history, answer_within, &mut found);
     collections::check(history, &mut found);
+    streams::check(history, &mut found);
     found
 }
 

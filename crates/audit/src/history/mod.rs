@@ -4,6 +4,7 @@
 //! key, and no search is needed to check a history (the idea of Kingsbury and Alvaro's Elle).
 
 pub mod collections;
+pub mod streams;
 
 use std::iter::once;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use collections::{CollectionCall, Listing};
+use streams::StreamCall;
 
 /// All times are since the start of the run, on one monotonic clock.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -21,6 +23,7 @@ pub struct History {
     pub periods: Vec<Period>,
     pub queue_calls: Vec<QueueCall>,
     pub collection_calls: Vec<CollectionCall>,
+    pub stream_calls: Vec<StreamCall>,
     pub listings: Vec<Listing>,
     /// What each reader of the feed got. A gap begins its next stretch.
     pub mirrors: Vec<Vec<FedStretch>>,
@@ -148,7 +151,7 @@ pub enum Way {
     },
     /// A `WATCH` alone. It is recorded only if it fails.
     WatchOnly,
-    /// Commands on queues or collections. What they did and saw is recorded apart, under the same id.
+    /// Commands on queues, collections or streams. What they did and saw is recorded apart, under the same id.
     Collection,
     /// The same, but it may wait for an item.
     BlockingPop,

@@ -10,6 +10,7 @@ mod mix;
 mod queues;
 mod resp;
 mod rude;
+mod streams;
 
 use std::collections::BTreeSet;
 use std::iter::repeat_n;
@@ -75,6 +76,9 @@ pub struct Clients {
     /// Queues, each with one further client that pushes and up to three that wait in blocking pops
     #[arg(long, default_value_t = 0)]
     pub queues: usize,
+    /// Streams, each with three further clients that add entries, three that work them off in a group, and one that follows
+    #[arg(long, default_value_t = 0)]
+    pub streams: usize,
     /// Further clients, which share large lists, hashes, sets and sorted sets. Needs a cluster with no other keys
     #[arg(long, default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(..=16))]
     pub collectors: usize,
@@ -179,6 +183,10 @@ impl Load {
                 let client = newcomer();
                 scope.spawn(|| queue.push_all(client));
             }
+            for stream in 0..clients.streams {
+                let client = newcomer();
+                scope.spawn(move || streams::serve(client, stream));
+            }
             for writer in 0..clients.collectors {
                 let client = newcomer();
                 scope.spawn(move || collector::collect(client, writer, clients.collectors));
@@ -259,6 +267,7 @@ impl Load {
         }
         self.insist(&servers[0], || self.mix.blank(Way::Balances))?;
         collector::take_census(Client::new(self, servers[0].clone(), Rng::new()))?;
+        streams::take_census(Client::new(self, servers[0].clone(), Rng::new()))?;
         self.note(from, State::Census);
         Ok(())
     }

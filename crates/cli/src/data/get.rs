@@ -11,7 +11,7 @@ use harbor_admin::words;
 
 #[derive(clap::Args)]
 pub struct GetArgs {
-    /// An object's key, or the name of a table, a map or a queue. \xNN is a byte
+    /// An object's key, or the name of a table, a map, a queue or a stream. \xNN is a byte
     key: String,
     /// The key of one row of that table, or of one entry of that map. A tuple is a JSON list
     #[arg(allow_negative_numbers = true)]

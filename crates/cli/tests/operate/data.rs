@@ -118,6 +118,30 @@ fn an_export_and_an_import_reproduce_every_value() {
 }
 
 #[test]
+fn a_stream_is_imported_with_its_ids_and_keeps_its_groups() {
+    let [source, target] = [(); 2].map(|()| Cluster::up("--nodes 1"));
+    let (from, to, moves) = (guest(&source), guest(&target), || harbor::Stream::<Container>::new("moves"));
+    source.redis::<String>(0, "XADD jobs 9-9 b 1 a 2 b 3").unwrap();
+    from.atomically(move |tx| moves().extend(tx, (0..1500).map(container))).unwrap();
+    let path = source.scratch("moves.jsonl");
+    source.command("export").args(["", "--out", &path]).output().unwrap();
+    (0..2).for_each(|_| assert!(target.run(&format!("import {path}")).contains("Imported 1,501 values")));
+    let all = |guest: &Harbor| guest.atomically(move |tx| moves().range(tx, .., usize::MAX)).unwrap();
+    assert!(all(&to) == all(&from) && target.run("get jobs") == source.run("get jobs"));
+
+    let first = to.atomically(move |tx| Ok(moves().group("cranes").read(tx, "north", 1)?[0].0)).unwrap();
+    to.atomically(move |tx| moves().remove(tx, [first])).unwrap();
+    target.refuses(&format!("import {path}"), "without it");
+    target.run(&format!("import {path} --overwrite"));
+    assert!(all(&to) == all(&from));
+    assert_eq!(to.atomically(move |tx| moves().group("cranes").acknowledge(tx, [first])).unwrap(), 1);
+    target.refuses(
+        &format!("import {}", file(&target, "bad", r#"{"stream": "s", "key": "x", "value": 1}"#)),
+        "an id",
+    );
+}
+
+#[test]
 fn a_bad_line_is_named_and_nothing_is_written() {
     let cluster = Cluster::up("--nodes 1");
     let (guest, header) = (guest(&cluster), "id,block,cargo,seal,net_tonnes,note,stops\n");

@@ -120,6 +120,9 @@ pub enum Bug {
     LeaveOldIndexEntry,
     /// A writer of a table does not end the load that has put its indexes off.
     WriteUnseenByLoad,
+    // Streams
+    /// A group delivers several entries, and does not list the first as pending.
+    DeliveryIsNotPending,
     // Redis
     WatchWithoutConfirming,
     KeepMarksUncommitted,

@@ -391,7 +391,7 @@ fn split_soon(node: &Weak<LocalNode>, splits: Vec<Split>) {
         for split in splits {
             let wanted = split.wanted().iter();
             let transaction = wanted.fold(Transaction::new(&node), |it, &(part, mode)| it.part(part, mode));
-            transaction.submit(move |tx| split.run(tx), |_, _| {});
+            transaction.writes(split.key()).submit(move |tx| tx.run_split(&split), |_, _| {});
         }
     };
     strong.runtime.inbox.post(Input::Timer(strong.runtime.clock.now(), Box::new(submit_all)));

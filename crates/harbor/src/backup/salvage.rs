@@ -266,8 +266,8 @@ fn parts_of(entries: &[(Entry, Moment)], last_gap: Option<u64>) -> OldParts {
 
 fn are_collections_sound(entries: &[(Entry, Moment)]) -> bool {
     let mut old = parts_of(entries, None);
-    entries.iter().all(|(Entry { envelope, value, .. }, _)| {
-        old.take_by_root(envelope.kind, value).is_none_or(|remains| !remains.is_damaged)
+    entries.iter().all(|(Entry { envelope, value, .. }, moment)| {
+        old.take_by_root(envelope.kind, value, *moment).is_none_or(|remains| !remains.is_damaged)
     })
 }
 
@@ -324,7 +324,7 @@ fn mend_collections(
             rootless.verdict(&entry.key, kind, &entry.value, moment).filter(|_| !is_current(&entry));
         let remains = match verdict {
             Some(_) => old.take_outlived(kind, &entry.value),
-            None => old.take_by_root(kind, &entry.value),
+            None => old.take_by_root(kind, &entry.value, moment),
         };
         if let Some(remains) = remains {
             let (is_doubtful, (database, name)) = (verdict == Some(Outlived::Perhaps), located(&entry.key));

@@ -5,7 +5,7 @@
 
 use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
-use crate::encoding::envelope::Envelope;
+use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{self, Key};
 use crate::error::Result;
 use crate::tree::{Growth, PartId, Parts, Split, garbage, id_of, settle_growth};
@@ -67,6 +67,14 @@ impl Tx {
     /// What is stored under a key that has a value.
     pub(crate) fn live(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
         if self.value(key, Intent::Known(mode))?.is_some() { self.read(key, mode) } else { Ok(None) }
+    }
+
+    /// A spill changes nothing that a client can see, so its key keeps its mark.
+    pub(crate) fn run_split(&mut self, split: &Split) -> Result<()> {
+        let Some(key) = split.key().map(Key::plain) else { return split.run(self) };
+        let stream = self.read(key, Mode::Write)?.filter(|(envelope, _)| envelope.kind == Kind::Stream);
+        let Some((envelope, root)) = stream else { return Ok(()) };
+        split.spill(self, root)?.map_or(Ok(()), |root| self.write(key, Some((envelope, &root))))
     }
 
     /// Before its writes are committed: adds to the maps' tallies, and puts on the garbage list each large collection that

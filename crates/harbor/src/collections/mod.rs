@@ -1,4 +1,4 @@
-//! A [`Table`], a [`Queue`] and an ordered [`Map`], for any transaction.
+//! A [`Table`], a [`Queue`], an ordered [`Map`] and a [`Stream`], for any transaction.
 //!
 //! A small collection is one object, under its key, and an empty one is a missing key. A large one is split into hidden
 //! objects of a few kilobytes, and an operation moves and logs only those that it touches. A table is
@@ -12,15 +12,19 @@
 //! - A transaction has [only so many](crate::MAX_PARTS) of those objects, unless it only reads.
 //!   An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.
 
+#[doc(hidden)]
+pub mod fields;
 mod handle;
 mod index_work;
 mod item;
 mod map;
 mod queue;
 mod select;
+mod stream;
 mod table;
 
 pub use crate::encoding::ordered::{AnyKey, OrderedKey};
+pub use crate::tree::stream::{Consumer, Delivery, Group, StreamId};
 pub use crate::tree::{Index, MAX_INDEXED_BYTES, MAX_INDEXES};
 #[doc(hidden)]
 pub use index_work::IndexWork;
@@ -28,15 +32,16 @@ pub use item::{Element, Item};
 pub use map::Map;
 pub use queue::Queue;
 pub use select::Select;
+pub use stream::{Stream, StreamGroup};
 pub use table::Table;
 
 /// Collections of byte strings, for a layer that keeps its own account of keys, as the Redis server does.
 pub mod raw {
     #[cfg(feature = "simulation")]
     pub use crate::tree::memory::MemoryParts;
-    pub use crate::tree::sorted;
     pub use crate::tree::{
         Changes, Direction, End, Growth, Hints, PartId, Parts, RawMap, RawQueue, Root, Split, Touch, copy,
         is_large, needs_parts,
     };
+    pub use crate::tree::{sorted, stream};
 }

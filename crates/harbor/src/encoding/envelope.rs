@@ -46,6 +46,8 @@ pub enum Kind {
     Bytes,
     /// A [`Table`](crate::Table).
     Table,
+    /// A [`Stream`](crate::Stream), which is also Redis's.
+    Stream,
 }
 
 impl Envelope {
@@ -71,6 +73,7 @@ impl Kind {
             Kind::List => "queue",
             Kind::Map => "map",
             Kind::Table => "table",
+            Kind::Stream => "stream",
             Kind::Hash => "hash",
             Kind::Set => "set",
             Kind::SortedSet => "sorted set",
@@ -85,7 +88,8 @@ impl Kind {
 
     /// Whether the value is the root of a [collection](crate::collections).
     pub fn is_collection(self) -> bool {
-        matches!(self, Kind::List | Kind::Hash | Kind::Map | Kind::Set | Kind::SortedSet | Kind::Table)
+        use Kind::{Hash, List, Map, Set, SortedSet, Stream, Table};
+        matches!(self, List | Hash | Map | Set | SortedSet | Table | Stream)
     }
 }
 

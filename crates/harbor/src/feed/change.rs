@@ -5,6 +5,7 @@ use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
 use crate::encoding::notes::{CLEARED, EditNote, KeyNote};
 use crate::error::{Error, Result};
+use crate::tree::stream::StreamId;
 use crate::tree::{End, sorted};
 use harbor_core::feed::{NoteSubject, NotedCommit, Notes};
 
@@ -38,10 +39,11 @@ pub enum Change {
     Cleared,
 }
 
-/// One change to a collection. A Redis hash's fields and a set's members are [`AnyKey::Bytes`].
+/// One change to a collection. A Redis hash's fields and a set's members are [`AnyKey::Bytes`]. A stream's entries go by the
+/// text of their [ids](crate::StreamId), and its groups are left out.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Edit {
-    /// An entry of a map or a hash, or a table's row, has this value.
+    /// An entry of a map, a hash or a stream, or a table's row, has this value.
     Put { key: AnyKey, value: Item },
     /// A set has this member, and in a sorted set it has this score.
     Add { member: Vec<u8>, score: Option<f64> },
@@ -51,6 +53,7 @@ pub enum Edit {
     /// in the queue's order. A push or a pop skips none.
     ///
     /// A sorted set loses a long range so, in the order of its scores and then of its members. It has no `items`.
+    /// So does a stream lose its first entries.
     Splice { from: End, skipped: usize, removed: usize, items: Vec<Item> },
 }
 
@@ -105,7 +108,11 @@ impl Edit {
     fn of(kind: Kind, note: EditNote) -> Option<Edit> {
         let item = |stored| Item::parse(stored).map(|(kind, bytes)| Item { kind, bytes: bytes.into() });
         let is_redis = matches!(kind, Kind::Hash | Kind::Set | Kind::SortedSet);
-        let key = |name: &[u8]| if is_redis { Some(AnyKey::Bytes(name.into())) } else { AnyKey::parse(name) };
+        let key = |name: &[u8]| match kind {
+            Kind::Stream => Some(AnyKey::Text(StreamId::ending(name).to_string())),
+            _ if is_redis => Some(AnyKey::Bytes(name.into())),
+            _ => AnyKey::parse(name),
+        };
         Some(match (note, kind) {
             (EditNote::Put(member, _), Kind::Set) => Edit::Add { member: member.to_vec(), score: None },
             (EditNote::Put(member, score), Kind::SortedSet) => {

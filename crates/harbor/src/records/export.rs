@@ -44,7 +44,7 @@ impl Export {
                     let definition = Definition::read(harbor, key)?.unwrap_or_default();
                     export.keys.push((change, Some(definition)));
                 }
-                Change::Set { .. } | Change::Edited { kind: Kind::Map | Kind::List, .. } => {
+                Change::Set { .. } | Change::Edited { kind: Kind::Map | Kind::List | Kind::Stream, .. } => {
                     export.keys.push((change, None))
                 }
                 Change::Edited { key, .. } => export.left_out.push(key.clone()),
@@ -83,7 +83,9 @@ impl Export {
                 Change::Edited { key, kind, edits, expires } => {
                     let name = |of| (*kind == of).then(|| Json::of_name(key));
                     let (table, map, queue) = (name(Kind::Table), name(Kind::Map), name(Kind::List));
-                    let blank = FileLine { table, map, queue, expires: *expires, ..FileLine::default() };
+                    let stream = name(Kind::Stream);
+                    let blank =
+                        FileLine { table, map, queue, stream, expires: *expires, ..FileLine::default() };
                     let first = definition
                         .clone()
                         .map(|it| FileLine { definition: Some(it.into()), ..blank.clone() });

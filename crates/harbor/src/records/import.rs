@@ -6,7 +6,7 @@ use super::loading::{Destination, Load, Wanted};
 use super::shared_types::{SHARED_TYPES, SharedTypes};
 use super::table::key_of;
 use crate::api::Harbor;
-use crate::collections::{AnyKey, Item, Map, Queue};
+use crate::collections::{AnyKey, Item, Map, Queue, Stream, StreamId};
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
 use crate::encoding::value_type::{TableTypes, Trust, ValueType};
@@ -65,7 +65,12 @@ impl Import {
 
     /// Takes the line of this number, if it fits its type, its table's indexes and the lines before it.
     pub fn add(&mut self, number: usize, line: &FileLine) -> Result<(), Unfit> {
-        let names = [(Kind::Table, &line.table), (Kind::Map, &line.map), (Kind::List, &line.queue)];
+        let names = [
+            (Kind::Table, &line.table),
+            (Kind::Map, &line.map),
+            (Kind::List, &line.queue),
+            (Kind::Stream, &line.stream),
+        ];
         let mut names = names.into_iter().filter_map(|(kind, name)| Some((kind, name.as_ref()?)));
         match (names.next(), names.next()) {
             (None, _) if line.definition.is_none() => self.add_key(number, line),
@@ -73,7 +78,7 @@ impl Import {
                 let trust = self.trust;
                 self.collection(kind, checked_name(name)?, line)?.add(number, line, trust).map_err(Unfit::Bad)
             }
-            _ => Err("it must name one table, one map, one queue, or none".into()),
+            _ => Err("it must name one table, one map, one queue, one stream, or none".into()),
         }
     }
 
@@ -129,6 +134,7 @@ impl Collection {
         let (target, types, trial) = match kind {
             Kind::Map => (Destination::Map(Map::new(name)), TableTypes::default(), None),
             Kind::List => (Destination::Queue(Queue::new(name)), TableTypes::default(), None),
+            Kind::Stream => (Destination::Stream(Stream::new(name)), TableTypes::default(), None),
             _ => {
                 let stored = Definition::read(harbor, name).map_err(Unfit::Cluster)?;
                 let missing =
@@ -148,6 +154,16 @@ impl Collection {
             (None, Kind::List) => AnyKey::Int(self.items.len() as i128),
             (None, _) => return Err("it has no `key`".into()),
             (Some(_), Kind::List) => return Err("a queue's items have no keys".into()),
+            (Some(key), Kind::Stream) => {
+                let id = key
+                    .0
+                    .as_text()
+                    .and_then(|id| id.parse::<StreamId>().ok())
+                    .filter(|&id| id > StreamId::ZERO);
+                AnyKey::Bytes(
+                    id.ok_or(r#"a stream's key must be an id, such as "1700000000000-0""#)?.to_bytes().into(),
+                )
+            }
             (Some(key), _) if line.exact_item()?.is_some() => key_of(&ValueType::Any, &key.0, trust)?,
             (Some(key), _) => key_of(&self.types.keys, &key.0, trust)?,
         };
@@ -172,8 +188,11 @@ fn item(line: &FileLine, of: &ValueType, trust: Trust, key_bytes: usize) -> Resu
         None => item_of(of, &line.value.as_ref().ok_or("it has no `value`")?.0, None, trust)?,
     };
     // An export's own line has fitted, if only just.
-    let overhead =
-        if line.table.is_some() || line.map.is_some() || line.queue.is_some() { OVERHEAD } else { 0 };
+    let overhead = if [&line.table, &line.map, &line.queue, &line.stream].iter().any(|it| it.is_some()) {
+        OVERHEAD
+    } else {
+        0
+    };
     let fits = key_bytes + item.bytes.len() + overhead <= MAX_OBJECT_BYTES;
     if fits { Ok(item) } else { Err("it has more than the 1 MiB of an object".into()) }
 }

@@ -12,13 +12,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FileLine {
-    /// One of these three names the collection, if it is of one.
+    /// One of these four names the collection, if it is of one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub table: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub map: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub queue: Option<Json>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stream: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub definition: Option<Box<Definition>>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -4,9 +4,10 @@ use crate::api::Harbor;
 use crate::api::batches::Batches;
 use crate::api::load::{LOAD_BATCH, Loader};
 use crate::body::Tx;
-use crate::collections::{AnyKey, Item, Map, Queue, Table};
+use crate::collections::{AnyKey, Item, Map, Queue, Stream, StreamId, Table};
 use crate::encoding::envelope::Envelope;
 use crate::error::{Error, Result};
+use crate::tree::stream::NewId;
 use harbor_core::client::Failure;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ pub(super) enum Destination {
     Table { table: Table<AnyKey, Item>, is_new: bool },
     Map(Map<AnyKey, Item>),
     Queue(Queue<Item>),
+    Stream(Stream<Item>),
 }
 
 /// A collection, or some plain keys.
@@ -212,6 +214,23 @@ impl LoadJob {
                     _ => queue.extend(tx, new.iter().map(|it| &it.item)),
                 }
             }
+            Destination::Stream(stream) => {
+                if pass == Pass::Overwrite && start == 0 {
+                    stream.forget_entries(tx)?;
+                }
+                let last = stream.last_id(tx)?;
+                let (old, new) = items.split_at(items.partition_point(|it| it.stream_id() <= last));
+                for it in old {
+                    let lacking = || {
+                        it.unfit(format!(
+                            "that stream has come to {last} without it. --overwrite replaces all its entries"
+                        ))
+                    };
+                    it.agrees_with(Some(stream.get(tx, it.stream_id())?.ok_or_else(lacking)?))?;
+                }
+                let new = new.iter().map(|it| (NewId::Exactly(it.stream_id()), &it.item));
+                if pass == Pass::Compare { Ok(()) } else { stream.append(tx, new).map(drop) }
+            }
             Destination::Keys => {
                 items.iter().try_for_each(|it| it.store(tx, self.plain_key(it).unwrap_or_default(), pass))
             }
@@ -224,6 +243,10 @@ fn pairs(items: &[Wanted]) -> impl Iterator<Item = (AnyKey, Item)> {
 }
 
 impl Wanted {
+    fn stream_id(&self) -> StreamId {
+        if let AnyKey::Bytes(id) = &self.key { StreamId::ending(id) } else { StreamId::ZERO }
+    }
+
     fn store(&self, tx: &mut Tx, name: &[u8], pass: Pass) -> Result<()> {
         let old = tx.live(crate::encoding::keys::Key::plain(name), crate::Mode::Read)?;
         if let Some((envelope, _)) = old.as_ref().filter(|(envelope, _)| envelope.kind.is_collection()) {

@@ -151,7 +151,7 @@ impl RawMap {
 }
 
 /// A copy of `leaf`, with these sorted changes.
-fn changed(leaf: &Node, changes: &[KeyEdit]) -> Node {
+pub(super) fn changed(leaf: &Node, changes: &[KeyEdit]) -> Node {
     let start = leaf.search(changes[0].0).0;
     let (mut old, mut end, mut new) = (leaf.iter().skip(start).peekable(), start, Vec::new());
     for &(key, value) in changes {

@@ -7,6 +7,7 @@ use super::parts::{PartId, Parts, TALLIES, TOP, fresh_number, malformed};
 use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root, overfills_root};
 use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::ops::Range;
@@ -201,9 +202,9 @@ impl Tree {
     }
 
     /// Which piece of `old` keeps its number: the one that is likely to be written next, so that hints stay good. In a map
-    /// that is where it has changed, and in a queue the outermost.
+    /// that is where it has changed, in a queue the outermost, and in a stream the last.
     fn heir(&self, old: &Node, pieces: &[(&[u8], Node)], is_last: bool) -> usize {
-        if self.shape == Shape::Sequence {
+        if self.shape == Shape::Sequence || self.root.kind == Kind::Stream && is_last {
             return if is_last { pieces.len() - 1 } else { 0 };
         }
         let mut old = old.iter();
@@ -416,6 +417,7 @@ impl Tree {
         match self.shape {
             _ if !node.is_leaf() => INNER_BYTES,
             Shape::Sequence => QUEUE_LEAF_BYTES,
+            Shape::Ranked if self.root.kind == Kind::Stream => QUEUE_LEAF_BYTES,
             Shape::Plain | Shape::Ranked => MAP_LEAF_BYTES,
         }
     }

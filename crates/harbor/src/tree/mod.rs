@@ -9,6 +9,7 @@
 //! | A map | A B+ tree. Each leaf knows its range of keys, so whoever [guesses](Hints) the right leaf reads no other node. Its length is the sum of 32 tallies, each for a stretch of the keys |
 //! | A ranked map | A B+ tree whose inner nodes count the entries below them. So every write reaches the top |
 //! | A table | A part for each row, and one such tree without tallies, which holds all its indexes |
+//! | A stream | A ranked tree for its older records. The recent ones follow the id in its root, which all its writers write |
 //! | A queue | Its two ends, and between them such a counted tree, which an end visits once in a few kilobytes |
 //!
 //! Invariant: every part is reachable from one root, or from the garbage list. An operation that is refused
@@ -36,6 +37,7 @@ mod schema;
 pub mod sorted;
 mod spans;
 mod split;
+pub mod stream;
 pub(crate) mod table;
 #[cfg(test)]
 mod tests;

@@ -16,10 +16,12 @@ pub(super) const TALLIES: u64 = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PartId([u8; 16]);
 
-/// A transaction that splits a leaf, if that is still overfull. No answer depends on it.
+/// A transaction that splits a leaf, or spills a stream's root, if that is still overfull. No answer depends on it.
 #[derive(Clone)]
 pub struct Split {
     pub(super) wanted: Vec<(PartId, Mode)>,
+    /// The stream's key, and how full its root was.
+    pub(super) stream: Option<(Arc<[u8]>, usize)>,
     pub(super) body: Arc<SplitBody>,
 }
 
@@ -32,7 +34,8 @@ pub struct Growth {
     pub(super) key_sum: [u8; 4],
 }
 
-type SplitBody = dyn Fn(&mut dyn Parts) -> Result<()> + Send + Sync;
+/// It is given the stream's root, and returns the new one if that differs.
+type SplitBody = dyn Fn(&mut dyn Parts, Option<Bytes>) -> Result<Option<Bytes>> + Send + Sync;
 
 /// One transaction's view of all parts.
 pub trait Parts {
@@ -71,6 +74,11 @@ pub trait Parts {
         None
     }
 
+    /// The same for streams' roots, which Redis's commands leave overfull too.
+    fn later_spills(&mut self) -> Option<&mut Vec<Split>> {
+        self.later_splits()
+    }
+
     /// Where a run may note what it is to add to a tally at its end. It has then not read the tally, and so does not lose to
     /// the tally's other writers while it fetches more.
     fn later_growth(&mut self) -> Option<&mut Vec<Growth>> {
@@ -105,9 +113,19 @@ impl Split {
         &self.wanted
     }
 
-    /// Its body.
+    /// The key of the stream that it spills, which it should declare too.
+    pub fn key(&self) -> Option<&[u8]> {
+        self.stream.as_ref().map(|(key, _)| &key[..])
+    }
+
+    /// Its body, if it splits a leaf.
     pub fn run(&self, parts: &mut dyn Parts) -> Result<()> {
-        (self.body)(parts)
+        (self.body)(parts, None).map(drop)
+    }
+
+    /// Its body, if it spills the stream that has this root. Returns the new root, if that differs.
+    pub fn spill(&self, parts: &mut dyn Parts, root: Bytes) -> Result<Option<Bytes>> {
+        (self.body)(parts, Some(root))
     }
 }
 

@@ -21,7 +21,7 @@ impl Shape {
     pub fn of(kind: Kind) -> Shape {
         match kind {
             Kind::List => Shape::Sequence,
-            Kind::SortedSet => Shape::Ranked,
+            Kind::SortedSet | Kind::Stream => Shape::Ranked,
             _ => Shape::Plain,
         }
     }

@@ -36,7 +36,7 @@ pub(super) struct Query<'a> {
     pub limit: usize,
 }
 
-type Found = Vec<(Bytes, Bytes)>;
+pub(super) type Found = Vec<(Bytes, Bytes)>;
 /// A node's number, and how many entries come before it.
 type Pointer = (u64, usize);
 
@@ -48,7 +48,9 @@ impl Query<'_> {
     /// Where its first entry is.
     pub fn origin(&self) -> Target<'_> {
         match self.direction {
-            Direction::Forward if self.ranks.start > 0 => Target::Rank(self.ranks.start),
+            Direction::Forward if self.ranks.start > 0 && self.start.is_empty() => {
+                Target::Rank(self.ranks.start)
+            }
             Direction::Forward if self.start.is_empty() => Target::First,
             Direction::Forward => Target::Key(self.start),
             Direction::Backward => self.end.map_or(Target::Last, Target::Below),

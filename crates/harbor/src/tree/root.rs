@@ -33,7 +33,7 @@ pub struct Root {
     pub(super) content: Holding,
     pub(super) kind: Kind,
     pub(super) hints: Option<Arc<Hints>>,
-    /// What follows the id in a table's root. A table is never small.
+    /// What follows the id in a table's root, or in a stream's. A table is never small, and a small stream has only this.
     pub(super) schema: Bytes,
     /// The length of the collection's key, which shares an object with a small collection.
     key_bytes: usize,
@@ -53,11 +53,16 @@ pub(super) enum Holding {
 impl Root {
     /// `stored` is the value of `key`. A missing key is an empty collection.
     pub fn open(key: &[u8], kind: Kind, stored: Option<Bytes>, hints: Option<Arc<Hints>>) -> Result<Root> {
-        let schema = stored.as_ref().map(|root| root.share(schema_in(root))).filter(|_| kind == Kind::Table);
+        let schema = match kind {
+            Kind::Table => stored.as_ref().map(|root| root.share(schema_in(root))),
+            Kind::Stream => stored.as_ref().map(stream_in),
+            _ => None,
+        };
         let content = match stored {
             None => Holding::Small(Node::empty(0)),
             Some(bytes) => match large(&bytes) {
                 Some(id) => Holding::Large(id),
+                None if kind == Kind::Stream => Holding::Small(Node::empty(0)),
                 None => {
                     Holding::Small(Some(Node::parse(bytes)?).filter(Node::is_leaf).ok_or_else(malformed)?)
                 }
@@ -91,6 +96,7 @@ impl Root {
     /// What its key is to hold: nothing, if the collection is empty.
     pub fn bytes(&self) -> Option<Bytes> {
         match &self.content {
+            Holding::Small(_) if self.kind == Kind::Stream => Some(self.schema.clone()),
             Holding::Small(node) => (node.len() > 0).then(|| node.bytes.clone()),
             Holding::Large(id) => Some(with_schema(*id, &self.schema)),
         }
@@ -114,9 +120,17 @@ impl Root {
         (self.content, self.changed) = (content, true);
     }
 
+    pub(super) fn set_schema(&mut self, schema: Bytes) {
+        (self.schema, self.changed) = (schema, true);
+    }
+
     /// Whether it can become small again. It cannot if it was moved to a longer key, beside which `node` has no room.
     pub(super) fn can_hold(&self, node: &Node) -> bool {
-        self.kind != Kind::Table && (self.is_small() || node.len() == 0 || self.has_room_for(node))
+        match self.kind {
+            Kind::Table => false,
+            Kind::Stream => node.len() == 0,
+            _ => self.is_small() || node.len() == 0 || self.has_room_for(node),
+        }
     }
 
     /// Whether it is to stay small, though `node` is overfull. Only growth splits it, for a full cluster refuses a split.
@@ -135,7 +149,11 @@ impl Root {
     }
 
     pub(super) fn has_room_for(&self, node: &Node) -> bool {
-        self.key_bytes + node.bytes.len() + FRAMING <= MAX_OBJECT_BYTES
+        self.has_room_for_bytes(node.bytes.len())
+    }
+
+    pub(super) fn has_room_for_bytes(&self, bytes: usize) -> bool {
+        self.key_bytes + bytes + FRAMING <= MAX_OBJECT_BYTES
     }
 
     /// Any entry may come to be the only one, and so to lie in the root.
@@ -169,6 +187,11 @@ pub(super) fn schema_in(root: &[u8]) -> &[u8] {
     root.get(LARGE_ROOT_BYTES..).unwrap_or_default()
 }
 
+/// All that a stream's root holds but the id.
+pub(super) fn stream_in(root: &Bytes) -> Bytes {
+    if large(root).is_some() { root.share(schema_in(root)) } else { root.clone() }
+}
+
 /// That root of a large collection, with another id. It is no longer, so it still fits beside its key.
 pub(super) fn with_id(root: &[u8], id: u64) -> Bytes {
     Bytes::from(&with_schema(id, schema_in(root))[..root.len()])
@@ -192,7 +215,8 @@ pub fn is_large(kind: Kind, value: &[u8]) -> bool {
 /// Whether this value is the root of a collection that has parts, or whose split has been [put off](Parts::puts_off_splits).
 pub fn needs_parts(kind: Kind, value: &Bytes) -> bool {
     let is_overfull = |node| overfills_root(Shape::of(kind), &node);
-    is_large(kind, value) || kind.is_collection() && Node::parse(value.clone()).is_ok_and(is_overfull)
+    is_large(kind, value)
+        || kind.is_collection() && kind != Kind::Stream && Node::parse(value.clone()).is_ok_and(is_overfull)
 }
 
 /// Copies all the parts of a large collection, and returns the copy's root. So it must fit in a transaction twice over.

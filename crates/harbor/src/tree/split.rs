@@ -71,7 +71,10 @@ impl Tree {
         let rises = new.search(&key).0 >= new.len() * 3 / 4;
         splits.push(Split {
             wanted,
-            body: Arc::new(move |parts| split(parts, collection, hints.clone(), &key, rises)),
+            stream: None,
+            body: Arc::new(move |parts, _| {
+                split(parts, collection, hints.clone(), &key, rises).map(|()| None)
+            }),
         });
         true
     }

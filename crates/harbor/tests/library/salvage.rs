@@ -55,6 +55,33 @@ fn a_cluster_that_died_in_a_restore_gives_what_it_had_and_is_not_complete() {
 }
 
 #[test]
+fn a_stream_is_built_anew_with_its_group() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, moves) = (|name| dir.path().join(name), || harbor::Stream::<u32>::new("moves"));
+    let old = Harbor::open(path("old")).unwrap();
+    old.atomically(move |tx| {
+        moves().extend(tx, 0..9000)?;
+        moves().group("cranes").read(tx, "north", 2000).and(moves().trim_to(tx, 8990))
+    })
+    .unwrap();
+    let all = move |tx: &mut harbor::Tx| {
+        let pending = moves().group("cranes").pending(tx, .., usize::MAX)?;
+        Ok((moves().range(tx, .., usize::MAX)?, moves().groups(tx)?, pending, moves().last_id(tx)?))
+    };
+    let (before, config) = (old.atomically(all).unwrap(), old.config().clone());
+    // An unfinished restore has every collection built anew.
+    old.admin().restore(1).begin().unwrap();
+    old.shutdown().unwrap();
+
+    let salvage = harbor::salvage(&config, [path("old")]).unwrap();
+    assert!(salvage.damaged_collections.is_empty() && salvage.keyless_collections.is_empty());
+    salvage.save(path("salvaged"), true).unwrap();
+    let new = Harbor::open(path("new")).unwrap();
+    new.admin().restore_backup(path("salvaged"), false).unwrap();
+    assert!(before.0.len() == 8990 && new.atomically(all).unwrap() == before);
+}
+
+#[test]
 fn a_collection_whose_key_has_no_room_for_its_largest_item_is_salvaged() {
     let (key, large) = ("berth".repeat(1000), "x".repeat((1 << 20) - 400));
     // An unfinished restore has every collection built anew.

@@ -1,11 +1,7 @@
 //! What Redis has and Harbor does not, so that the error can say why.
 
 /// Each reason, and the commands to which it applies.
-const ABSENT: [(&str, &str); 3] = [
-    (
-        "streams are not transactional memory, so Harbor does not have them. Use a list or a sorted set",
-        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim",
-    ),
+const ABSENT: [(&str, &str); 2] = [
     (
         "functions are not transactional memory, so Harbor does not have them. Use EVAL or EVALSHA",
         "fcall fcall_ro function",

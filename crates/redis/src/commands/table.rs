@@ -11,6 +11,7 @@ use super::sets::Algebra::{Difference, Intersection, Union};
 use super::sorted_sets::Extreme::{Max, Min};
 use super::sorted_sets::combine::{self, Use};
 use super::sorted_sets::ranges::{self, By};
+use super::streams::{self, groups, info, reading};
 use super::{
     Command, Control, Handler, Keys, Request, blocking, expiry, hashes, keys, lcs, lists, local, publishing,
     records, script, sets, sorted_sets, strings, walks,
@@ -18,6 +19,7 @@ use super::{
 use crate::error::{Outcome, quoted};
 use crate::resp::{Arg, Reply};
 use Handler::{Blocking, Data, Listening, Local, Script, Session, Walk};
+use harbor::collections::raw::Direction::{Backward, Forward};
 use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
 const NONE: Keys = Keys::None;
@@ -153,6 +155,28 @@ pub static COMMANDS: &[Command] = &[
     command("zscore",        3, ReadOnly,  ONE, Data(sorted_sets::zscore)),
     command("zunion",       -3, ReadOnly,  Keys::CountedAt(1), Data(|space, args| combine::run(space, args, Union, Use::List))),
     command("zunionstore",  -4, ReadWrite, Keys::FirstAndCounted, Data(|space, args| combine::run(space, args, Union, Use::Store))),
+    // Streams. A full cluster must still be drained, so delivering counts as removing.
+    command("xack",         -4, ReadWrite, ONE, Data(groups::xack)).removing(),
+    command("xadd",         -5, ReadWrite, ONE, Data(streams::xadd)),
+    command("xautoclaim",   -6, ReadWrite, ONE, Data(groups::xautoclaim)).removing(),
+    command("xclaim",       -6, ReadWrite, ONE, Data(groups::xclaim)).removing(),
+    command("xdel",         -3, ReadWrite, ONE, Data(streams::xdel)).removing(),
+    command("xgroup|create", -5, ReadWrite, Keys::Second, Data(groups::xgroup)),
+    command("xgroup|createconsumer", 5, ReadWrite, Keys::Second, Data(groups::xgroup)),
+    command("xgroup|delconsumer", 5, ReadWrite, Keys::Second, Data(groups::xgroup)).removing(),
+    command("xgroup|destroy", 4, ReadWrite, Keys::Second, Data(groups::xgroup)).removing(),
+    command("xgroup|setid", -5, ReadWrite, Keys::Second, Data(groups::xgroup)),
+    command("xinfo|consumers", 4, ReadOnly, Keys::Second, Data(info::consumers)),
+    command("xinfo|groups",  3, ReadOnly,  Keys::Second, Data(info::groups)),
+    command("xinfo|stream", -3, ReadOnly,  Keys::Second, Data(info::stream)),
+    command("xlen",          2, ReadOnly,  ONE, Data(streams::xlen)),
+    command("xpending",     -3, ReadOnly,  ONE, Data(groups::xpending)),
+    command("xrange",       -4, ReadOnly,  ONE, Data(|space, args| streams::xrange(space, args, Forward))),
+    command("xread",        -4, ReadOnly,  Keys::Streams, Blocking(reading::xread)),
+    command("xreadgroup",   -7, ReadWrite, Keys::Streams, Blocking(reading::xread)).removing(),
+    command("xrevrange",    -4, ReadOnly,  ONE, Data(|space, args| streams::xrange(space, args, Backward))),
+    command("xsetid",       -3, ReadWrite, ONE, Data(streams::xsetid)),
+    command("xtrim",        -4, ReadWrite, ONE, Data(streams::xtrim)).removing(),
     // Blocking pops
     command("blmove",        6, ReadWrite, TWO, Blocking(blocking::blmove)).removing(),
     command("blmpop",       -5, ReadWrite, Keys::CountedAt(2), Blocking(blocking::blmpop)).removing(),
@@ -285,7 +309,8 @@ fn describe(command: &Command) -> Reply {
         Keys::Moved => (&[access], [1, 1, 1]),
         Keys::Every(step) => (&[access], [1, -1, step as i64]),
         Keys::AllButLast => (&[access], [1, -2, 1]),
-        Keys::CountedAt(_) | Keys::FirstAndCounted => (&["movablekeys"], [0, 0, 0]),
+        Keys::Second => (&[access], [2, 2, 1]),
+        Keys::CountedAt(_) | Keys::FirstAndCounted | Keys::Streams => (&["movablekeys"], [0, 0, 0]),
     };
     let flags = Reply::Set(flags.iter().map(|&flag| Reply::Status(flag.into())).collect());
     let mut fields = vec![Reply::bulk(command.name), Reply::Integer(command.arity.into()), flags];

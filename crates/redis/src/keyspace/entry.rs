@@ -57,6 +57,7 @@ pub fn type_name(kind: Kind) -> &'static str {
         Kind::Hash => "hash",
         Kind::Set => "set",
         Kind::SortedSet => "zset",
+        Kind::Stream => "stream",
         Kind::Placeholder => "none",
         // Redis has no commands for the rest, but can delete, rename and expire them.
         _ => "object",

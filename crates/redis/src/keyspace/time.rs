@@ -149,6 +149,11 @@ impl Keyspace<'_> {
         self.moment.exactly(self.tx.discovered_at())
     }
 
+    /// The node's wall clock, for what no promise rests on: a stream's ids rise whatever it says.
+    pub fn clock(&self) -> i64 {
+        self.tx.unix_millis()
+    }
+
     /// `None` in simulated time, where nothing may depend on the machine's speed.
     pub fn machine_time(&self) -> Option<Instant> {
         (!self.is_simulated).then(Instant::now)

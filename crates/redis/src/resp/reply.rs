@@ -33,6 +33,8 @@ pub enum Reply {
         is_error: bool,
         bytes: Vec<u8>,
     },
+    /// Keys and values, alternately: a map in RESP3, while RESP2 nests each pair in an array. From format 31 on.
+    Keyed(Vec<Reply>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,9 +104,11 @@ impl Reply {
                 | Reply::BigNumber(bytes)
                 | Reply::Verbatim(_, bytes)
                 | Reply::RawLine { bytes, .. } => bytes.len(),
-                Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
-                    items.iter().map(|item| item.measure(overhead)).sum()
-                }
+                Reply::Array(items)
+                | Reply::Map(items)
+                | Reply::Pairs(items)
+                | Reply::Set(items)
+                | Reply::Keyed(items) => items.iter().map(|item| item.measure(overhead)).sum(),
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Boolean(_) => 0,
             }
     }
@@ -116,9 +120,9 @@ impl Reply {
             items.iter().try_for_each(|item| item.write(protocol, out))
         };
         match (self, protocol) {
-            (Reply::Map(items), Resp3) => aggregate('%', items.len() / 2, items),
+            (Reply::Map(items) | Reply::Keyed(items), Resp3) => aggregate('%', items.len() / 2, items),
             (Reply::Set(items), Resp3) => aggregate('~', items.len(), items),
-            (Reply::Pairs(items), Resp3) => {
+            (Reply::Pairs(items), Resp3) | (Reply::Keyed(items), Resp2) => {
                 aggregate('*', items.len() / 2, &[])?;
                 items.chunks(2).try_for_each(|pair| aggregate('*', 2, pair))
             }

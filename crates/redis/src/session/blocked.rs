@@ -26,10 +26,24 @@ impl Session {
     /// Runs the job, which nothing may precede in the pipeline. `Break` means that the client has hung up.
     pub(super) async fn pop_blocking(
         &mut self,
-        job: Job,
-        timeout: Option<Duration>,
+        mut job: Job,
+        mut timeout: Option<Duration>,
         out: &mut impl Output,
     ) -> io::Result<ControlFlow<()>> {
+        if let Job::Command(request, _) = &mut job
+            && let Some(finding) = request.finding_starts()
+        {
+            let batch = self.batch(vec![Job::Command(finding, None)]);
+            match self.run_some(&batch, &mut 1, out).await.pop() {
+                Some(Answer::Reply(Reply::Array(starts))) => request.set_starts(starts),
+                Some(fault @ Answer::Interrupted(_)) => {
+                    self.conclude(&job, fault).write(self.protocol, out)?;
+                    return out.has_room().await.map(ControlFlow::Continue);
+                }
+                // It finds its mistake for itself.
+                _ => timeout = Some(Duration::ZERO),
+            }
+        }
         // Its keys are also held by the transaction.
         let own = if let Job::Command(request, _) = &job { 2 * weight(&request.args) } else { 0 };
         let (batch, held) = (self.batch(vec![job]), self.buffered() + own);

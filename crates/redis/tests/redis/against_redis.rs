@@ -10,13 +10,13 @@ use crate::requests::{Request, Requests, in_order, words};
 use crate::tools::RealRedis;
 
 /// One connection to each.
-struct Twins {
+pub struct Twins {
     redis: Client,
     harbor: Client,
 }
 
 impl Twins {
-    fn connect(redis: &RealRedis, cluster: &Cluster, node: usize, protocol: u8) -> Twins {
+    pub fn connect(redis: &RealRedis, cluster: &Cluster, node: usize, protocol: u8) -> Twins {
         let mut twins = Twins { redis: Client::connect(redis.address), harbor: cluster.client(node) };
         for client in [&mut twins.redis, &mut twins.harbor] {
             assert!(client.ask(&format!("HELLO {protocol}")).contains(&format!("\"proto\", :{protocol}")));
@@ -26,15 +26,21 @@ impl Twins {
 
     /// Sends the requests as one pipeline, and returns the last reply.
     #[track_caller]
-    fn compare(&mut self, requests: &[Request]) -> String {
+    pub fn compare(&mut self, requests: &[Request]) -> String {
+        self.compare_by(requests, in_order)
+    }
+
+    /// The same, with what may differ taken out of each reply.
+    #[track_caller]
+    pub fn compare_by(&mut self, requests: &[Request], essence: fn(&Request, String) -> String) -> String {
         let bytes: Vec<u8> = requests.iter().flat_map(|request| encode(request)).collect();
         self.redis.send(&bytes);
         self.harbor.send(&bytes);
         let mut reply = String::new();
         for request in requests {
-            reply = in_order(request, self.redis.reply());
+            reply = essence(request, self.redis.reply());
             assert_eq!(
-                in_order(request, self.harbor.reply()),
+                essence(request, self.harbor.reply()),
                 reply,
                 "Harbor (left) and Redis differ on {}",
                 request.join(&b' ').escape_ascii()
@@ -44,12 +50,12 @@ impl Twins {
     }
 
     #[track_caller]
-    fn compare_script(&mut self, script: &str, args: &[&str]) {
+    pub fn compare_script(&mut self, script: &str, args: &[&str]) {
         self.compare(&[[&["eval", script, "0"], args].concat().into_iter().map(Vec::from).collect()]);
     }
 }
 
-fn setting(name: &str, default: u64) -> u64 {
+pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }
 

@@ -9,13 +9,13 @@ use std::net::Shutdown;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-fn begin(cluster: &Cluster, node: usize, line: &str) -> Client {
+pub fn begin(cluster: &Cluster, node: usize, line: &str) -> Client {
     let mut client = cluster.client(node);
     client.send(&encode(&Vec::from_iter(line.split(' '))));
     client
 }
 
-fn await_waiters(cluster: &Cluster, count: usize) {
+pub fn await_waiters(cluster: &Cluster, count: usize) {
     let waiting = || cluster.nodes.iter().map(|node| node.internal().status().waiting_txns).sum::<usize>();
     eventually(&format!("{count} pops wait"), || waiting() == count);
 }

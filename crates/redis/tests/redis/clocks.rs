@@ -12,7 +12,7 @@ fn unix_millis() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
 }
 
-fn three_days_ahead(cluster: &Cluster) -> Session {
+pub fn three_days_ahead(cluster: &Cluster) -> Session {
     tampered::session(cluster, |body, done| {
         let ahead = move |tx: &mut Tx| {
             tx.simulate(|| unix_millis() + 3 * DAY, fastrand::Rng::new());

@@ -7,6 +7,8 @@ mod cluster;
 mod records;
 mod refusals;
 mod requests;
+mod streams;
+mod streams_against_redis;
 mod tampered;
 mod tools;
 

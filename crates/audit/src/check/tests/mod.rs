@@ -2,6 +2,7 @@
 
 mod collections;
 mod feed;
+mod streams;
 mod waiting;
 
 use std::time::Duration;

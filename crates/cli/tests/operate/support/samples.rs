@@ -3,7 +3,7 @@
 //! The backups in `formats/` hold these, so what is here must stay. A new kind is checked only from its format on.
 
 use super::{connect, eventually};
-use harbor::{Format, Harbor, Index, Kind, Map, Object, Queue, Table};
+use harbor::{Format, Harbor, Index, Kind, Map, Object, Queue, Stream, StreamId, Table};
 use redis::cmd;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -123,9 +123,36 @@ impl Samples {
             .with_index(Index::new("by draught", ["draught", "due"]).time("due").rising())
     }
 
+    /// It has entries, trimmed ones and pending ones in its tree, and others in its root. Its ids differ each time.
+    fn stream(&self) -> Stream<String> {
+        Stream::new(self.key(format!("stream {}", SIZES[1])))
+    }
+
+    fn check_stream(&self, harbor: &Harbor) {
+        let (stream, group) = (self.stream(), self.stream().group("cranes"));
+        let found = harbor.atomically(move |tx| {
+            Ok((stream.range(tx, .., usize::MAX)?, group.pending(tx, .., usize::MAX)?, group.consumers(tx)?))
+        });
+        let (entries, pending, consumers) = found.unwrap();
+        let (ids, found): (Vec<StreamId>, Vec<_>) = entries.into_iter().unzip();
+        assert_eq!(found, [&items(2 * SIZES[1])[3..], &["last".into()]].concat());
+        assert!(pending[3..].iter().map(|it| it.id).eq(ids[..SIZES[1] - 1].iter().copied()));
+        assert!(
+            consumers.iter().map(|it| (&it.name[..], it.pending)).eq([(&b"north"[..], 400), (b"south", 2)])
+        );
+    }
+
     pub fn write_typed(&self, harbor: &Harbor) {
         let table = self.table();
         harbor.atomically(move |tx| table.extend(tx, calls())).unwrap();
+        let (stream, group) = (self.stream(), self.stream().group("cranes"));
+        let fill = move |tx: &mut harbor::Tx| {
+            stream.extend(tx, items(2 * SIZES[1]))?;
+            group.read(tx, "north", SIZES[1])?;
+            group.read(tx, "south", 2)?;
+            stream.trim_to(tx, 2 * SIZES[1] - 3).and(stream.add(tx, &"last".into()))
+        };
+        harbor.atomically(fill).unwrap();
         for size in SIZES {
             let (object, queue, map) = self.typed(size);
             let written = harbor.atomically(move |tx| {
@@ -143,6 +170,7 @@ impl Samples {
 
     pub fn check_typed(&self, harbor: &Harbor, format: Format) {
         if format >= Format(31) {
+            self.check_stream(harbor);
             let table = self.table();
             let found = harbor.atomically(move |tx| {
                 let (last, call) = calls().pop().unwrap();

@@ -7,7 +7,7 @@
 //!
 //! Any other change of type is [declared](upgrades). Code of the user's own is never given data that is not stored, or about to be.
 
-pub(super) mod cbor;
+pub(crate) mod cbor;
 mod choice;
 mod equality;
 mod keeping;

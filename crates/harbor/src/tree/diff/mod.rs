@@ -13,6 +13,7 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::notes::EditNote;
 use std::collections::{BTreeMap, BTreeSet};
+use stream::StreamDiff;
 
 /// So many bytes of a hash begin each key of a Redis hash or set.
 const NAME_HASH_BYTES: usize = 4;
@@ -29,6 +30,8 @@ pub(crate) struct HeldParts(BTreeMap<PartId, [Option<Bytes>; 2]>);
 pub(crate) struct Diff {
     kind: Kind,
     sides: [Vec<Piece>; 2],
+    /// In place of those, for a stream.
+    streams: [StreamDiff; 2],
     /// The old one was another collection, which is not known. So this begins with an empty one.
     pub starts_afresh: bool,
 }
@@ -69,20 +72,37 @@ impl HeldParts {
 
     /// `None` if what it holds does not tell. `old` is the key's root before, if that was of the same kind.
     pub fn diff(&self, kind: Kind, old: Option<&Bytes>, new: &Bytes) -> Option<Diff> {
-        if !matches!(kind, Kind::List | Kind::Hash | Kind::Map | Kind::Set | Kind::SortedSet | Kind::Table) {
+        if kind == Kind::Stream {
+            return self.diff_streams(old, new);
+        } else if !kind.is_collection() {
             return None;
         }
+        let streams = Default::default();
         let id = id_of(kind, new);
         if let Some(id) = id.filter(|_| old.and_then(|old| id_of(kind, old)) == id) {
             let side = |side| match Shape::of(kind) {
                 Shape::Plain => leaves(self.with_entries(kind, id).filter(|[old, new]| old != new), side),
                 _ => self.walk(kind, id, side),
             };
-            return Some(Diff { kind, sides: [side(OLD)?, side(NEW)?], starts_afresh: false });
+            return Some(Diff { kind, sides: [side(OLD)?, side(NEW)?], streams, starts_afresh: false });
         }
         let (known, new) = (old.and_then(|old| self.whole(kind, old, OLD)), self.whole(kind, new, NEW)?);
         let starts_afresh = old.is_some() && known.is_none();
-        Some(Diff { kind, sides: [known.unwrap_or_default(), new], starts_afresh })
+        Some(Diff { kind, sides: [known.unwrap_or_default(), new], streams, starts_afresh })
+    }
+
+    fn diff_streams(&self, old: Option<&Bytes>, new: &Bytes) -> Option<Diff> {
+        let (kind, id) = (Kind::Stream, |root| id_of(Kind::Stream, root));
+        let side = |root, side| {
+            StreamDiff::side(root, id(root).map_or(Some(Vec::new()), |id| self.walk(kind, id, side))?)
+        };
+        let is_same = id(new).is_some() && old.and_then(|old| id(old)) == id(new);
+        let is_known = |it: &StreamDiff| is_same || it.is_whole();
+        let (known, new) =
+            (old.and_then(|old| side(old, OLD)).filter(is_known), side(new, NEW).filter(is_known)?);
+        let starts_afresh = old.is_some() && known.is_none();
+        let streams = [if is_same { known? } else { known.unwrap_or_default() }, new];
+        Some(Diff { kind, sides: Default::default(), streams, starts_afresh })
     }
 
     /// The parts that may have entries. A table's tree has only its indexes.
@@ -141,6 +161,9 @@ fn unread(pieces: &[Piece]) -> impl Iterator<Item = u64> {
 impl Diff {
     /// The edits that make the new collection of the old, one after another. `None` if they cannot be told.
     pub fn edits(&self) -> Option<Vec<EditNote<'_>>> {
+        if self.kind == Kind::Stream {
+            return self.streams[OLD].edits_to(&self.streams[NEW]);
+        }
         let kept = BTreeSet::from_iter(unread(&self.sides[NEW]));
         if !unread(&self.sides[OLD]).filter(|number| kept.contains(number)).eq(unread(&self.sides[NEW])) {
             return None;
@@ -294,5 +317,6 @@ fn overlap(first: &[&[u8]], second: &[&[u8]]) -> usize {
     starts.take(SHIFTS).find(|&at| second.starts_with(&first[at..])).map_or(0, |at| first.len() - at)
 }
 
+mod stream;
 #[cfg(test)]
 mod tests;

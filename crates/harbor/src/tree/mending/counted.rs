@@ -46,7 +46,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
 
     let (kind, is_damaged) = (wreckage.kind, has_holes || !unproved.is_empty());
     if kind == Kind::List {
-        return Remains { kind, kept: items_of(proved), aside: items_of(unproved), table: None, is_damaged };
+        return Remains { kind, kept: items_of(proved), aside: items_of(unproved), former: None, is_damaged };
     }
     unproved.sort_by_key(|(moment, _)| moment);
     let (older, newer) =
@@ -65,7 +65,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
             |entry: &_| member(entry).is_some_and(|(name, score)| members.get(name) != Some(&score));
         aside.extend(items_of(newer).into_iter().filter(differs));
     }
-    Remains { kind, kept, aside, table: None, is_damaged }
+    Remains { kind, kept, aside, former: None, is_damaged }
 }
 
 impl<'a> Walk<'a> {

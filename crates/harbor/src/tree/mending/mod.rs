@@ -24,6 +24,7 @@ use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
 use super::root::{Holding, Root, id_of};
+use super::stream::OldStream;
 use super::table::OldTable;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
@@ -65,24 +66,36 @@ pub(crate) struct Remains {
     kept: Items,
     /// What is not proved to belong in it.
     aside: Items,
-    /// For a table, whose items are its rows.
-    table: Option<OldTable>,
+    /// What its root has said besides.
+    former: Option<Former>,
     /// Whether its parts do not fit together.
     pub is_damaged: bool,
+}
+
+#[derive(Clone)]
+enum Former {
+    /// Its items are its rows.
+    Table(OldTable),
+    /// Its items are its records, and only entries are set aside.
+    Stream(OldStream),
 }
 
 impl Remains {
     /// The items that are set aside, as a collection of the same kind, and their number.
     pub fn unplaced(&self) -> Option<(Remains, usize)> {
-        let (kind, kept, table) = (self.kind, self.aside.clone(), self.table.clone());
+        let (kind, kept, former) = (self.kind, self.aside.clone(), self.former.clone());
         let count = if kind == Kind::SortedSet { counted::members(&kept).len() } else { kept.len() };
-        (count > 0).then_some((Remains { kind, kept, aside: Vec::new(), table, is_damaged: false }, count))
+        (count > 0).then_some((Remains { kind, kept, aside: Vec::new(), former, is_damaged: false }, count))
     }
 
     /// Writes the collection to `new`, and returns its root, unless nothing is left of it.
     pub fn rebuild(&self, new: &mut dyn Parts, key: &[u8]) -> Result<Option<Bytes>> {
-        if let Some(table) = &self.table {
-            return table.rebuild(new, key, &self.kept).map(|root| root.bytes());
+        match &self.former {
+            Some(Former::Table(table)) => {
+                return table.rebuild(new, key, &self.kept).map(|root| root.bytes());
+            }
+            Some(Former::Stream(stream)) => return stream.rebuild(new, key, &self.kept),
+            None => {}
         }
         // It may have been moved to a key beside which its largest entry has no room.
         let filled = self.fill(new, Root::open(b"", self.kind, None, None)?)?;
@@ -178,24 +191,38 @@ impl OldParts {
 
     /// All the items of a value that is [outlived](Outlived), set aside: any of them may have been removed since.
     pub fn take_outlived(&mut self, kind: Kind, value: &[u8]) -> Option<Remains> {
-        let large = self.take_by_root(kind, value);
-        let table = large.as_ref().and_then(|remains| remains.table.clone());
+        if kind == Kind::Stream {
+            let remains = self.take_stream(value, Moment::default());
+            let aside = OldStream::entries_of([remains.kept, remains.aside].concat());
+            return Some(Remains { kept: Vec::new(), aside, is_damaged: true, ..remains });
+        }
+        let large = self.take_by_root(kind, value, Moment::default());
+        let former = large.as_ref().and_then(|remains| remains.former.clone());
         let aside = match large {
             Some(remains) => [remains.kept, remains.aside].concat(),
             None => items_of([&(Moment::default(), Node::parse(value.into()).ok()?)]),
         };
-        Some(Remains { kind, kept: Vec::new(), aside, table, is_damaged: true })
+        Some(Remains { kind, kept: Vec::new(), aside, former, is_damaged: true })
     }
 
-    /// Takes out the large collection whose root this value is, if it is one.
-    pub fn take_by_root(&mut self, kind: Kind, root: &[u8]) -> Option<Remains> {
+    /// Takes out the large collection whose root this value is, if it is one. The key is known to have held that at this moment.
+    pub fn take_by_root(&mut self, kind: Kind, root: &[u8], moment: Moment) -> Option<Remains> {
         let id = id_of(kind, root)?;
-        if kind != Kind::Table {
+        if kind == Kind::Stream {
+            return Some(self.take_stream(root, moment));
+        } else if kind != Kind::Table {
             return Some(self.take(kind, id));
         }
         let table = OldTable::of(root);
         let (kept, aside, is_damaged) = table.sort_out(&self.collections.remove(&id).unwrap_or_default());
-        Some(Remains { kind, kept, aside, table: Some(table), is_damaged })
+        Some(Remains { kind, kept, aside, former: Some(Former::Table(table)), is_damaged })
+    }
+
+    fn take_stream(&mut self, root: &[u8], moment: Moment) -> Remains {
+        let parts = id_of(Kind::Stream, root).and_then(|id| self.collections.remove(&id)).unwrap_or_default();
+        let (stream, kept, aside, is_damaged) =
+            OldStream::sort_out(&root.into(), &parts, self.last_gap.and(Some(moment)));
+        Remains { kind: Kind::Stream, kept, aside, former: Some(Former::Stream(stream)), is_damaged }
     }
 
     fn take(&mut self, kind: Kind, id: u64) -> Remains {

@@ -47,7 +47,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
 
     let Some(last_gap) = wreckage.last_gap else {
         let (kept, aside) = by_lookups(wreckage, leaves.map(|&(_, leaf)| leaf).collect());
-        return Remains { kind, is_damaged: is_damaged || !aside.is_empty(), kept, aside, table: None };
+        return Remains { kind, is_damaged: is_damaged || !aside.is_empty(), kept, aside, former: None };
     };
     // A part that no link holds shows that a reshaping is lost, which may have taken keys from any older leaf.
     let last_unlinked = |is_leaf| {
@@ -73,7 +73,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     for &((moment, leaf), _) in &leaves {
         last_with_fence.extend(<[_; 2]>::from(leaf.fences()).map(|fence| (fence, *moment)));
     }
-    let mut remains = Remains { kind, kept: Vec::new(), aside: Vec::new(), table: None, is_damaged };
+    let mut remains = Remains { kind, kept: Vec::new(), aside: Vec::new(), former: None, is_damaged };
     for (key, (_, until, entry)) in newest_entries(&leaves) {
         let in_doubt = key.get(..FENCE_BYTES).and_then(|cut| last_with_fence.get(cut).copied());
         let is_proved = until.is_some() && until >= in_doubt;

@@ -113,10 +113,12 @@ impl Rootless {
         if self.named.get(&KeySum::of(key)).is_some_and(|&since| since > moment) {
             return Some(Outlived::Surely);
         }
-        // The items of a large one pass to another only if it becomes small, which a table never does.
+        // The items of a large one pass to another only if it becomes small, which a table never does. A stream's removals
+        // all write its key.
         let still_large = id_of(kind, value).and_then(|id| self.still_large.get(&id));
         let moment = still_large.map_or(moment, |&last| last.max(moment));
-        let since = self.nameless.get(&Shape::of(kind)).filter(|_| kind != Kind::Table)?;
+        let since =
+            self.nameless.get(&Shape::of(kind)).filter(|_| !matches!(kind, Kind::Table | Kind::Stream))?;
         (*since > moment).then_some(Outlived::Perhaps)
     }
 }

@@ -119,7 +119,7 @@ impl Runtime {
                 servers: Rc::default(),
                 watchers: Rc::default(),
                 hasher: Hasher::seeded(setup.seed),
-                planted: [Bug::SkipStripe, Bug::LeaveOldIndexEntry]
+                planted: [Bug::SkipStripe, Bug::LeaveOldIndexEntry, Bug::DeliveryIsNotPending]
                     .into_iter()
                     .find(|&bug| setup.settings.has_planted(bug)),
             },

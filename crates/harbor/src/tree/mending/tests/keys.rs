@@ -196,7 +196,7 @@ impl History {
             let verdict = rootless.verdict(&name(key), kind(key), value, *moment);
             let remains = match verdict {
                 Some(_) => old.take_outlived(kind(key), value),
-                None => old.take_by_root(kind(key), value),
+                None => old.take_by_root(kind(key), value, Moment::default()),
             };
             let as_it_is = || items_of([&(*moment, Node::parse(value.clone()).unwrap())]);
             let kept = remains.map_or_else(as_it_is, |remains| remains.kept);

@@ -135,7 +135,7 @@ impl Log {
         let mut old = self.without(lost).knowing(&rootless);
         let remains = match rootless.verdict(KEY, kind, &root, moment) {
             Some(_) => old.take_outlived(kind, &root),
-            None => old.take_by_root(kind, &root),
+            None => old.take_by_root(kind, &root, Moment::default()),
         };
         let as_it_is = || items_of([&(moment, Node::parse(root.clone()).unwrap())]);
         Some(remains.map_or_else(as_it_is, |remains| remains.kept))

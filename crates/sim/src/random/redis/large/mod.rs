@@ -5,9 +5,10 @@
 //! token, and is sent until it is answered. So the counts give the order, and [`replay`] checks each reply in it.
 //!
 //! The garbage collector's own body runs among them. At the end they delete the keys, and no part may be left.
-//! In some seeds the same clients also use a [`table`].
+//! In some seeds the same clients also use a [`table`], or a [`stream`].
 
 mod replay;
+mod stream;
 mod table;
 
 use super::connection::{RedisConnection, Reply};
@@ -38,6 +39,7 @@ pub(super) struct Large {
     /// The other seeds draw what they did before there was one.
     has_sorted_set: bool,
     yard: Option<Yard>,
+    streams: Vec<harbor::Stream<String>>,
     actions: Cell<u32>,
     at_work: Cell<usize>,
     /// Numbers each item, token and moment.
@@ -55,6 +57,7 @@ impl Large {
             clients: rng.pick(&[2, 4, 8]),
             has_sorted_set: seed % 500 >= 200,
             yard: (seed % 500 >= 300).then(|| Yard::new(&mut rng)),
+            streams: if (500..600).contains(&(seed % 1000)) { stream::handles() } else { Vec::new() },
             rng: rng.into(),
             actions: 0.into(),
             at_work: 0.into(),
@@ -77,6 +80,9 @@ impl Large {
                     if let Some(yard) = &large.yard {
                         large.act_on_table(yard, &mut rng).await;
                     }
+                    if !large.streams.is_empty() {
+                        large.act_on_stream(&mut rng).await;
+                    }
                 }
             });
         }
@@ -89,6 +95,9 @@ impl Large {
             large.commit(&mut rng, None, commands.collect(), 0..SORTED_LANE + 1, true).await;
             if let Some(yard) = &large.yard {
                 large.take_census_of_table(yard, &mut rng).await;
+            }
+            if !large.streams.is_empty() {
+                large.take_census_of_stream(&mut rng).await;
             }
             while large.collect_garbage(&mut rng).await != Some(false) {}
         });

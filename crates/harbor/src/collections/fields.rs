@@ -1,0 +1,84 @@
+//! An entry as Redis has it, a list of fields with their values, and as the libraries have it, an item of any type.
+//!
+//! Redis's fields are stored as a record of strings. So the feed, an export and a program read them as any other record.
+
+use super::item::Item;
+use crate::encoding::envelope::Kind;
+use crate::encoding::json;
+use crate::encoding::typed::cbor;
+use crate::encoding::value_type::{Trust, ValueType};
+use ciborium::Value;
+use ciborium_ll::{Encoder, Header};
+use std::borrow::Cow;
+
+/// The one field of an item that is no record.
+const VALUE: &str = "value";
+
+/// The stored item that has these names and values, alternately.
+pub fn to_stored(fields: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut stored = Item::stored(Kind::Typed, &[]);
+    stored.reserve(9 + fields.iter().map(|field| field.as_ref().len() + 5).sum::<usize>());
+    let mut encoder = Encoder::from(&mut stored);
+    let written = encoder.push(Header::Map(Some(fields.len() / 2))).and_then(|()| {
+        fields.iter().map(AsRef::as_ref).try_for_each(|field| match str::from_utf8(field) {
+            Ok(text) => encoder.text(text, None),
+            Err(_) => encoder.bytes(field, None),
+        })
+    });
+    written.expect("a vector grows");
+    stored
+}
+
+/// The names and values of a stored item, alternately. A value that is no string is JSON, and one that is `None` is left out.
+pub fn of_stored(stored: &[u8]) -> Vec<Cow<'_, [u8]>> {
+    let (kind, bytes) = Item::parse(stored).unwrap_or((Kind::String, stored));
+    let shown = |part| match cbor::Head::take(&mut { part }) {
+        Some(cbor::Head::Text(bytes) | cbor::Head::Bytes(bytes)) => Cow::Borrowed(bytes),
+        _ => Cow::Owned(json::to_text(&Item { kind, bytes: part.into() }.to_value()).into()),
+    };
+    match (kind == Kind::Typed).then(|| cbor::split(bytes)).flatten() {
+        Some((cbor::Head::Map(_), parts)) => {
+            let has_value = |pair: &&[&[u8]]| cbor::Head::take(&mut { pair[1] }) != Some(cbor::Head::Null);
+            parts.chunks(2).filter(has_value).flatten().map(|part| shown(*part)).collect()
+        }
+        Some(_) => vec![VALUE.as_bytes().into(), shown(bytes)],
+        None => vec![VALUE.as_bytes().into(), bytes.into()],
+    }
+}
+
+/// What a Redis client means by a record of strings, if it is to be of this type: the reverse of [`of_stored`].
+/// `None` if it is no such record.
+pub fn meant(item: &Value, of: &ValueType) -> Option<Result<Value, String>> {
+    let fields = item.as_map()?;
+    if !fields.iter().all(|(name, value)| name.is_text() && (value.is_text() || value.is_bytes())) {
+        return None;
+    }
+    let read = |value: &Value, of: &ValueType| {
+        let as_bytes = value.as_text().map(|text| Value::Bytes(text.into()));
+        let parsed = value.as_text().and_then(|text| json::parse(text.as_bytes()).ok());
+        let mut readings = [Some(value.clone()), parsed, as_bytes].into_iter().flatten();
+        readings.find(|it| of.conform(it, None, Trust::All).is_ok()).unwrap_or(value.clone())
+    };
+    let type_of = |name: &Value| match of.without_checks() {
+        ValueType::Record(all) => all.iter().find(|it| Some(&it.name[..]) == name.as_text()).map(|it| &it.of),
+        ValueType::Map(_, values) => Some(&**values),
+        _ => None,
+    };
+    let value = match (of.without_checks(), &fields[..]) {
+        (ValueType::Record(_) | ValueType::Map(..), _) => {
+            let field = |(name, value): &(Value, Value)| {
+                (name.clone(), read(value, type_of(name).unwrap_or(&ValueType::Any)))
+            };
+            Value::Map(fields.iter().map(field).collect())
+        }
+        (_, [(name, value)]) if name.as_text() == Some(VALUE) => read(value, of),
+        _ => return None,
+    };
+    Some(of.conform(&value, None, Trust::All))
+}
+
+impl ValueType {
+    fn without_checks(&self) -> &ValueType {
+        if let ValueType::Checked(inner) = self { inner.without_checks() } else { self }
+    }
+}
