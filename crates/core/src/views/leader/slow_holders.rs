@@ -40,7 +40,7 @@ impl SlowHolders {
             return false;
         }
         let judge = Judge::new(cx, placement, detector);
-        if placement.needed().all(|holder| judge.verdict(holder) != Verdict::Slow) {
+        if placement.needed().all(|holder| judge.verdict(holder) != SpeedVerdict::Slow) {
             return false;
         }
         if cx.now - std::mem::replace(&mut self.last_seen, cx.now) > 2 * cx.timeouts.calm {
@@ -86,13 +86,13 @@ pub(super) fn may_hold_role<'a>(
     move |node| {
         judge.as_ref().is_none_or(|judge| {
             let is_recovering = !state.is_live() && judge.placement.holders.contains_key(&node);
-            is_recovering || judge.verdict(node) == Verdict::Quick
+            is_recovering || judge.verdict(node) == SpeedVerdict::Quick
         })
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Verdict {
+enum SpeedVerdict {
     Quick,
     /// It ends no view, but has no role in the next. So those who are nearly slow go together with the first.
     Doubtful,
@@ -130,21 +130,21 @@ impl<'a> Judge<'a> {
     }
 
     /// A role is harder to get than to keep, or it would go to and fro. A standby delays nobody, and is dear to replace.
-    fn verdict(&self, node: NodeId) -> Verdict {
+    fn verdict(&self, node: NodeId) -> SpeedVerdict {
         let Some(speed) = self.detector.peers.get(&node).map(|peer| &peer.speed) else {
-            return Verdict::Quick;
+            return SpeedVerdict::Quick;
         };
         let lags = |limit, periods| {
             speed.lag.throughout(periods) > limit || speed.disk_lag.throughout(periods) > self.disk_limit
         };
         let [for_needed, for_rest] = self.lasting_limits;
         if lags(self.limit, VERDICT) || self.needed.contains(&node) && speed.lasting_lag() > for_needed {
-            return Verdict::Slow;
+            return SpeedVerdict::Slow;
         }
         let is_doubtful = match self.placement.holders.contains_key(&node) {
             true => lags(self.limit, VERDICT - 1),
             false => lags(self.limit / 2, SUSPICION) || speed.lasting_lag() > for_rest / 2,
         };
-        if is_doubtful { Verdict::Doubtful } else { Verdict::Quick }
+        if is_doubtful { SpeedVerdict::Doubtful } else { SpeedVerdict::Quick }
     }
 }

@@ -29,7 +29,7 @@ use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::breaks::Breaks;
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
-use speed::Usual;
+use speed::UsualSpeed;
 use standings::unsound;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -291,8 +291,10 @@ impl FailureDetector {
 
     pub fn note_speed(&mut self, cx: &ControlContext, node: NodeId, sent: Time, load: Load) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        let usual =
-            Usual { delay: self.usual_delay, sync: (!self.most_disks_are_slow).then_some(self.usual_sync) };
+        let usual = UsualSpeed {
+            delay: self.usual_delay,
+            sync: (!self.most_disks_are_slow).then_some(self.usual_sync),
+        };
         peer.speed.note_answer(cx, sent, load, peer.slowest, usual);
     }
 

@@ -24,7 +24,7 @@ pub(in crate::views::leader) struct Speed {
 }
 
 /// The medians of all voters.
-pub(super) struct Usual {
+pub(super) struct UsualSpeed {
     pub delay: Duration,
     /// `None` while most disks are slow.
     pub sync: Option<Duration>,
@@ -38,7 +38,7 @@ impl Speed {
         sent: Time,
         load: Load,
         slowest: Duration,
-        usual: Usual,
+        usual: UsualSpeed,
     ) {
         let round_trip = cx.now - sent;
         self.round_trip = round_trip;
