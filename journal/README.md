@@ -145,6 +145,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Resizing](resizing.md) | Changing the members without writing all the data first |
 | [Old Raft files](old-raft-files.md) | Reading formats 26 to 28, and keeping the two sides of a forced start apart |
 | [Cold starts](cold-start.md), [founding](founding.md), [removed nodes](removed-nodes.md), [generations](generations.md), [catching up](catching-up.md), [repair](repair.md) | Starting without every member; why one cluster never becomes two; two processes under one id; no vote or answer before that; how a member gets what it lacks |
+| [Handing over](handover.md) | Why a planned change of view needs no recovery |
 | [Noticing failures](failure-detection.md), [standbys](standbys.md), [the stall at a view change](stalls.md), [on real machines](failovers.md), [with stores](store-failover.md) | Where a failover's time goes |
 | [Link health](link-health.md), [links that stand still](stalled-links.md), [their progress](link-progress.md) | One lease for giving up; ways round a stalled link; telling narrow from sick |
 | [Partial partitions](partial-partitions.md) | Asking who reaches whom before assigning roles |

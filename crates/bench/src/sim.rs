@@ -55,6 +55,9 @@ pub struct SimArgs {
     /// Have mirrors follow the feed of changes, under the random faults of every kind
     #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections", "hung_disks", "arrivals", "guests", "resizing"])]
     feed: bool,
+    /// Have role holders step down, with the random faults of every kind in the midst of their handovers
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections", "hung_disks", "arrivals", "guests", "resizing", "feed"])]
+    handovers: bool,
     /// Only so many of the file's nodes, spread evenly over its racks, are members. The rest are guests
     #[arg(long, value_name = "S", requires = "file", value_parser = clap::value_parser!(u16).range(1..))]
     servers: Option<u16>,
@@ -165,6 +168,7 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     let skew = match (args.long_partitions, args.stand_ins) {
         (true, _) => Skew::Partitions,
         (_, true) => Skew::StandIns,
+        _ if args.handovers => Skew::Handovers,
         _ if args.feed => Skew::Feed,
         _ if args.resizing => Skew::Resizing,
         _ if args.guests => Skew::Guests,

@@ -60,15 +60,15 @@ impl Stopping {
 impl Leaver {
     fn may_exit(&mut self, world: &World<impl Body>, id: NodeId) -> bool {
         let Some(node) = world.node(id) else { return true };
-        let (is_live, is_late) = (node.status().views.live, world.now() >= self.deadline);
+        let (views, is_late) = (node.status().views, world.now() >= self.deadline);
         if self.has_drained {
             let is_needed = node.is_leader() || node.view().is_some_and(|view| view.needs(id));
-            return is_late || is_live && !is_needed;
+            return is_late || views.live && !is_needed;
         }
         if !is_late && !world.open_txns(id).is_empty() {
             return false;
         }
-        let can_hand_over = is_live && hands_over(node);
+        let can_hand_over = views.leader.is_some() && hands_over(node);
         if can_hand_over {
             (self.has_drained, self.deadline) = (true, world.now() + HANDOVER_LIMIT);
         }

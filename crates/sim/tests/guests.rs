@@ -451,7 +451,7 @@ fn when_all_guests_together_leave_too_much_unread_the_worst_is_expelled() {
 
 #[test]
 fn random_runs_keep_the_promises_and_lend_seats_again() {
-    let campaign = Campaign::run(0..300, Skew::Guests, |_| {}, |_| {});
+    let campaign = Campaign::run(0..400, Skew::Guests, |_| {}, |_| {});
     assert!(campaign.failed.is_empty(), "{campaign}");
     assert!(
         !campaign.rare.contains_key(Rare::GuestExpelled.text()),

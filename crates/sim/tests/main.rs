@@ -13,6 +13,7 @@ mod guest_bounds;
 mod guest_places;
 mod guest_rations;
 mod guests;
+mod handover;
 mod health;
 mod hollow;
 mod hostile_guests;

@@ -49,9 +49,9 @@ macro_rules! caught {
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
         /// named here, so skewed ones, `log/stores.rs`,
-        /// `cancelled_handoffs.rs`, `random/expiry.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
+        /// `handover.rs`, `cancelled_handoffs.rs`, `random/expiry.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::HostExpiredCall | Bug::KeepEveryRun
-            | Bug::TrustOldNewsOfRoom
+            | Bug::TrustOldNewsOfRoom | Bug::AcknowledgeBeforeRecoveryPoint | Bug::TakeAnyEndForClean
             | Bug::CountUnheardSharer | Bug::CountWithoutBookmark | Bug::LeaveStoreUnsealed | Bug::ReportBeforeFollowing
             | Bug::LeaveBookmarksOpen | Bug::ListBeforeBookmark | Bug::BookmarkBeforeOwnWrites | Bug::TrustAnyStore
             | Bug::TrustOldBookmark | Bug::MarkBeforeSync | Bug::LookForSealFirst
@@ -105,6 +105,11 @@ caught! {
 #[test]
 fn letting_a_replaced_process_vouch_for_its_disk() {
     is_caught(Bug::ReadmitReplacedProcess, Skew::StandIns, TOO_FEW_COPIES);
+}
+
+#[test]
+fn acknowledging_before_the_recovery_point() {
+    is_caught(Bug::AcknowledgeBeforeRecoveryPoint, Skew::Handovers, &[""]);
 }
 
 #[test]

@@ -49,6 +49,11 @@ fn every_promise_holds_though_disks_are_lost_just_after_each_change_of_members()
 }
 
 #[test]
+fn every_promise_holds_under_faults_in_the_midst_of_handovers() {
+    all_pass(300, Skew::Handovers);
+}
+
+#[test]
 fn the_majority_serves_while_disks_hang_and_logs_load() {
     all_pass(200, Skew::Disks);
 }

@@ -24,6 +24,10 @@ use std::time::Duration;
 impl Hub {
     /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.
     pub(super) fn cut_off_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
+        // A view that serves ahead may never go live.
+        if !log.is_live() && !cx.planted(Bug::AcknowledgeBeforeRecoveryPoint) {
+            return Time::NEVER;
+        }
         // A refusal stands only once it is acknowledged. The epoch brings the news of room first, if there is any.
         if let Some(until) = log.fullness_is_open_until(cx.now) {
             self.epochs.want();

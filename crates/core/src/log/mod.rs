@@ -110,15 +110,17 @@ impl Log {
     pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>, disk_is_new: bool) {
         self.dismiss_keeper();
         self.lack_of_room.take_if(|(refused, _)| view.id.0 > refused.id.0 + 1);
-        if let Some(progress) = self.roles.take().and_then(|old| old.writer?.fanout.progress()) {
-            self.server.note(progress);
-        }
         let (live, durable) = view
             .previous
             .as_ref()
             .map(|recovery_point| (recovery_point.history.tag(), recovery_point.progress().durable))
             .unwrap_or_default();
+        let old = self.roles.take().and_then(|old| Some((ViewTag::of(&old.view), old.writer?)));
+        old.iter().filter_map(|(_, writer)| writer.fanout.progress()).for_each(|it| self.server.note(it));
+        let closed =
+            old.filter(|(tag, _)| *tag == live).and_then(|(_, writer)| Some(writer.epochs()?.closed));
         self.replicas.settle(cx, live, durable);
+        recovery::clean_end::tell_root(cx, view, &self.replicas, closed, self.server.store().progress());
         self.server.enter(cx, view, disk_is_new);
         let cell = view.cell_of_hub(cx.me);
         self.roles = Some(LogRoles {
@@ -179,18 +181,28 @@ impl Log {
         self.server.take_headway_of_load()
     }
 
-    pub fn take_recovery_point(&mut self) -> Option<RecoveryPoint> {
+    pub fn take_recovery_point(&mut self, cx: &mut Context) -> Option<RecoveryPoint> {
         let roles = self.roles.as_mut()?;
-        roles.coordinator.as_mut()?.take_recovery_point(&roles.view)
+        roles.coordinator.as_mut()?.take_recovery_point(cx, &roles.view)
     }
 
-    /// From here on, a home can [`Log::read`] its shards. Its messages may arrive before this call.
-    /// Returns false if the recovery point is not one that this view's recovery could have made.
-    pub fn go_live(&mut self, cx: &mut Context, recovery_point: &RecoveryPoint) -> bool {
+    /// From here on, a home can [`Log::read`] its shards. Its messages may arrive before this call. It changes nothing that
+    /// a later recovery needs. Returns false if the recovery point is not one that this view's recovery could have made.
+    pub fn serve(&mut self, cx: &mut Context, recovery_point: &RecoveryPoint) -> bool {
         let Some(roles) = self.roles.as_mut().filter(|roles| roles.could_have_made(recovery_point)) else {
             return false;
         };
-        (roles.live, roles.scans.opening) = (true, recovery_point.first_epoch);
+        roles.scans.opening = recovery_point.first_epoch;
+        if let Some(writer) = &mut roles.writer {
+            writer.serve(cx, &roles.view, &mut self.replicas, recovery_point.first_epoch);
+        }
+        true
+    }
+
+    /// Once it [serves](Log::serve), and the point is committed.
+    pub fn go_live(&mut self, cx: &mut Context, recovery_point: &RecoveryPoint) {
+        let Some(roles) = &mut self.roles else { return };
+        roles.live = true;
         self.lack_of_room.take_if(|_| recovery::rewrite::is_possible(&roles.view));
         self.server.go_live(cx.me, recovery_point);
         let (me, shards) = (cx.me, &roles.view.shards);
@@ -200,11 +212,17 @@ impl Log {
         if let Some(span) = recovery_point.history.view_spans.last() {
             self.replicas.go_live(span);
         }
-        if let Some(writer) = &mut roles.writer {
-            writer.go_live(cx, &roles.view, &mut self.replicas, recovery_point);
-        }
+        roles.writer.iter_mut().for_each(|writer| writer.go_live(cx, &roles.view, recovery_point));
         self.take_up_keeping(cx);
-        true
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.roles.as_ref().is_some_and(|roles| roles.live)
+    }
+
+    /// On a hub: whether all the epochs that it has closed are durable and applied.
+    pub fn is_drained(&self) -> bool {
+        self.writer().and_then(LogWriter::epochs).is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LogMessage) {
@@ -349,7 +367,7 @@ impl Log {
 
     /// On a home: the object as of [`Log::applied`].
     pub fn read(&self, object: ObjectId) -> Value {
-        let view = &self.roles.as_ref().filter(|roles| roles.live).expect("reads wait for a live view").view;
+        let view = &self.roles.as_ref().expect("only a home reads").view;
         let replica = self.replicas.get(view.shard_of(object), view.shards.len());
         replica
             .filter(|replica| replica.is_complete())

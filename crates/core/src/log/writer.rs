@@ -89,26 +89,23 @@ impl LogWriter {
 
     /// A recovery point is proposed only once every hub is ready.
     pub fn is_ready(&self) -> bool {
-        matches!(self.phase, WriterPhase::Ready)
+        matches!(self.phase, WriterPhase::Ready | WriterPhase::Live(_))
     }
 
-    pub fn go_live(
-        &mut self,
-        cx: &mut Context,
-        view: &View,
-        replicas: &mut Replicas,
-        recovery_point: &RecoveryPoint,
-    ) {
-        self.phase = WriterPhase::Live(before(recovery_point.first_epoch));
-        self.first_epoch = recovery_point.first_epoch;
+    /// From here on its tables may be read. It may be called again, until an epoch is closed.
+    pub fn serve(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, first_epoch: Epoch) {
+        (self.phase, self.first_epoch) = (WriterPhase::Live(before(first_epoch)), first_epoch);
         self.expects_members_until = cx.now + cx.settings.timing.suspect_after / 2;
+        self.apply(cx, view, replicas);
+    }
+
+    pub fn go_live(&mut self, cx: &mut Context, view: &View, recovery_point: &RecoveryPoint) {
         self.fanout.go_live(recovery_point.progress());
         self.fanout.open_stores(cx, view);
         self.fanout.note_earlier_codes(&recovery_point.history);
         if let Some(roster) = recovery_point.history.rosters.last() {
             self.home.trim.wanted_start = roster.last.next();
         }
-        self.apply(cx, view, replicas);
     }
 
     pub fn epochs(&self) -> Option<EpochProgress> {
@@ -177,6 +174,8 @@ impl LogWriter {
                 self.fanout.open(plan.durable);
                 self.headway = Headway::begin(cx.now);
                 self.loader = Loader::new(cx, view, replicas, *plan).map(Box::new);
+                // After a clean end, the order to carry follows at once.
+                self.loader.iter_mut().for_each(|loader| _ = loader.load(cx, view, replicas));
                 self.phase =
                     if self.loader.is_some() { WriterPhase::Loading } else { WriterPhase::Reporting };
             }

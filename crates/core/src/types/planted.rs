@@ -36,6 +36,10 @@ pub enum Bug {
     NewSegmentAtEachStart,
     /// A hub takes a record whatever its member had heard of the room.
     TrustOldNewsOfRoom,
+    /// The root plans from the hubs' words, though an epoch was under way as they left.
+    TakeAnyEndForClean,
+    /// A hub that serves ahead closes epochs.
+    AcknowledgeBeforeRecoveryPoint,
     // Views
     ServeWithoutMajority,
     HideLoad,

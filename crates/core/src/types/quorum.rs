@@ -26,6 +26,12 @@ pub fn may_be_durable(members: usize, k: usize, lack: usize) -> bool {
     members - lack >= write_quorum(members, k)
 }
 
+/// Whether a view's log ends with the epoch that is known to be `durable`, if a hub has left the view and had `closed`
+/// only the epochs through that one. No member need then be heard.
+pub fn has_ended_cleanly(closed: u64, durable: u64) -> bool {
+    closed <= durable
+}
+
 /// Whether a member marks an epoch only once it knows that every member has synced it.
 pub fn marks_only_what_all_hold(members: usize) -> bool {
     members <= 2

@@ -40,7 +40,7 @@ pub struct View {
 pub enum Reason {
     /// The cluster was founded, or too many of its nodes had restarted.
     ColdStart,
-    /// A role holder fell silent, restarted, or stepped down.
+    /// A role holder fell silent, or restarted.
     HolderLost,
     /// Fewer members than a write quorum answered, or answered quickly.
     TooFewForK,
@@ -59,6 +59,8 @@ pub enum Reason {
     Restore,
     /// The operator has changed what the feed watches or keeps.
     Feed,
+    /// A role holder is about to stop.
+    HolderStops,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +153,12 @@ impl Placement {
 }
 
 impl Reason {
+    /// Whether the last view can still serve, and so hands over.
+    pub(crate) fn is_planned(self) -> bool {
+        use Reason::{Feed, HolderSlow, HolderStops, Improvement, Membership};
+        matches!(self, HolderStops | HolderSlow | Improvement | Membership | Feed)
+    }
+
     /// Whether a restore may have asked for the view.
     pub fn may_be_restore(self) -> bool {
         matches!(self, Reason::Restore | Reason::DeadLinks)
@@ -161,6 +169,7 @@ impl Reason {
         match self {
             Reason::ColdStart => Rare::AssignedAfterColdStart,
             Reason::HolderLost => Rare::AssignedForLostRoleHolder,
+            Reason::HolderStops => Rare::AssignedForStoppingRoleHolder,
             Reason::HolderSlow => Rare::AssignedForSlowRoleHolder,
             Reason::TooFewForK => Rare::AssignedToLowerK,
             Reason::Complaints => Rare::AssignedOnComplaints,

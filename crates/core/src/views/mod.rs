@@ -77,6 +77,9 @@ pub(crate) struct Views {
     view: ViewId,
     live: bool,
     is_ending: bool,
+    /// The last view that it has been told is planned, and the last of those that it has been ready for.
+    planned: ViewId,
+    may_enter: ViewId,
     events: VecDeque<ViewEvent>,
     /// Unless an input comes first, ticks have nothing to do until then.
     quiet_until: Time,
@@ -84,6 +87,8 @@ pub(crate) struct Views {
 
 /// What `Views` tells the rest of the node, in order. Nothing comes until this incarnation is admitted.
 pub(crate) enum ViewEvent {
+    /// The next view is committed, and waits for [`Views::enter_next`], unless it opens or is replaced first.
+    Planned(Arc<View>),
     /// A view newer than any before. Older ones are over.
     Entered(Arc<View>),
     /// The recovery point that opens the view last entered is committed: serve.
@@ -105,6 +110,8 @@ impl Views {
             view: ViewId(0),
             live: false,
             is_ending: false,
+            planned: ViewId(0),
+            may_enter: ViewId(0),
             events: VecDeque::new(),
             quiet_until: Time(0),
         }
@@ -255,7 +262,15 @@ impl Views {
         // A joiner has nothing to do with the views before its first.
         let concerned =
             state.is_member(self.me) || state.view_members().iter().any(|member| member.id == self.me);
-        if newest > self.view && concerned {
+        let is_handover = self.live
+            && newest.0 == self.view.0 + 1
+            && state.placement().is_some_and(|placement| placement.reason.is_planned())
+            && !state.has_recovery_point();
+        if is_handover && newest > self.may_enter && concerned {
+            if std::mem::replace(&mut self.planned, newest) < newest {
+                self.events.push_back(ViewEvent::Planned(Arc::new(state.view().expect("there is a view"))));
+            }
+        } else if newest > self.view && concerned {
             let view = state.view().expect("there is a view");
             let previous = view.previous.iter().flat_map(|recovery_point| &recovery_point.members);
             let leaving = previous.filter(|member| Member::find(&view.members, member.id).is_none());
@@ -274,6 +289,11 @@ impl Views {
             self.control.requests.go_live();
         }
         true
+    }
+
+    pub fn enter_next(&mut self) {
+        (self.may_enter, self.control.changed, self.quiet_until) = (self.planned, true, Time(0));
+        self.publish();
     }
 
     /// That of this process, once it has been admitted.

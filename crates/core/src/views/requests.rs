@@ -35,9 +35,8 @@ impl LeaderRequests {
         self.complaints.retain(Complaint::outlasts_recovery);
     }
 
-    pub fn propose_recovery_point(&mut self, view: ViewId, mut recovery_point: RecoveryPoint) {
+    pub fn propose_recovery_point(&mut self, view: ViewId, recovery_point: RecoveryPoint) {
         if view == self.view {
-            recovery_point.members = Vec::new();
             (self.recovery_point, self.sent_to) = (Some(recovery_point), None);
         }
     }

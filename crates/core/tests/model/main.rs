@@ -4,6 +4,7 @@
 mod cluster;
 mod elections;
 mod growth;
+mod handover;
 mod log_end;
 mod marks;
 mod repair;
@@ -13,9 +14,10 @@ mod stores;
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER, WordEnds};
+use handover::{ANSWERS_STAND, Handover, READS_ARE_FRESH};
 use harbor_core::quorum::{
-    early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_be_durable,
-    may_hide_growth, may_keep_code, most_members, witnesses, write_quorum,
+    early_votes, has_ended_cleanly, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority,
+    may_be_durable, may_hide_growth, may_keep_code, most_members, witnesses, write_quorum,
 };
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
 use repair::{LOST_END_IS_TOLD, MARGIN_IS_KEPT, NO_FALSE_GAP, Repair};
@@ -152,6 +154,32 @@ fn each_rule_of_recovery_is_needed() {
     breaks(WRITE_SURVIVES, cluster(3, 1, 0), |rules| rules.doubts_disks = false);
     breaks(WRITE_SURVIVES, cluster(3, 2, 0), |rules| rules.logs_again = false);
     breaks(WRITE_SURVIVES, cluster(3, 2, 0), |rules| rules.newest_only = false);
+}
+
+const HANDOVER: Handover = Handover {
+    has_ended_cleanly,
+    word_is_final: true,
+    serves_ahead_only_if_clean: true,
+    holds_epochs: true,
+    calls_every_hub: true,
+};
+
+#[test]
+fn a_handover_needs_no_reports_and_may_serve_ahead() {
+    HANDOVER.checker().spawn_bfs().join().assert_properties();
+}
+
+#[test]
+fn each_rule_of_a_handover_is_needed() {
+    for (weakened, property) in [
+        (Handover { has_ended_cleanly: |_, _| true, ..HANDOVER }, ANSWERS_STAND),
+        (Handover { word_is_final: false, ..HANDOVER }, ANSWERS_STAND),
+        (Handover { serves_ahead_only_if_clean: false, ..HANDOVER }, ANSWERS_STAND),
+        (Handover { holds_epochs: false, ..HANDOVER }, ANSWERS_STAND),
+        (Handover { calls_every_hub: false, ..HANDOVER }, READS_ARE_FRESH),
+    ] {
+        println!("{:?}", weakened.checker().spawn_bfs().join().assert_any_discovery(property).into_actions());
+    }
 }
 
 const GROWTH: Growth = Growth {

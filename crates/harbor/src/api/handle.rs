@@ -164,7 +164,7 @@ impl Harbor {
             runtime.command(Command::StepDown);
         }
         let finished = self.finish_open_transactions();
-        if hands_over && runtime.status().views.live {
+        if hands_over && runtime.status().views.leader.is_some() {
             self.await_condition(HANDOVER_LIMIT, || {
                 let views = self.runtime().status().views;
                 let is_needed = self.runtime().view().is_some_and(|view| view.needs(runtime.id));

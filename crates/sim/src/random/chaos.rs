@@ -436,6 +436,19 @@ impl Chaos {
         true
     }
 
+    /// Returns whether the run allows that.
+    pub fn ask_a_holder_to_stop(&mut self, world: &mut World<impl Body>) -> bool {
+        let Some(view) = world.view().filter(|_| !self.evicts) else { return false };
+        let holder = self.rng.pick(&Vec::from_iter(view.hubs().chain([view.root])));
+        let targets = self.targets(world, Kind::StepDown, Some(holder));
+        let may = targets.first() == Some(&holder);
+        if may {
+            self.inflict(world, Kind::StepDown, targets);
+            *self.struck.entry(Kind::StepDown).or_default() += 1;
+        }
+        may
+    }
+
     /// Kills a node and starts it again at once, if the run allows that. Returns whether it did.
     pub fn restart(&mut self, world: &mut World<impl Body>, id: NodeId) -> bool {
         let is_free = world.is_awake(id) && !self.twins.nodes().contains(&id);

@@ -32,6 +32,7 @@ pub(super) struct GuestRun {
     /// A transaction that was submitted there by this time may be refused, or be left in doubt.
     excused: BTreeMap<NodeId, Time>,
     calm_since: Time,
+    has_handovers: bool,
 }
 
 impl GuestRun {
@@ -63,6 +64,8 @@ impl GuestRun {
             cut_off: Vec::new(),
             excused: BTreeMap::new(),
             calm_since: Time::NEVER,
+            // The other seeds draw what they did before there were any.
+            has_handovers: seed % 600 >= 300,
             rng,
             settings,
             world,
@@ -120,6 +123,7 @@ impl GuestRun {
             self.run_for(lead);
             self.strike_guest();
         }
+        let leaver = self.has_handovers.then(|| self.begin_handover());
         let guest = self.world.guest(self.rng.pick(&self.guests));
         let victim = guest.and_then(|guest| guest.hub()).unwrap_or(self.rng.pick(&self.members));
         let mut cut = None;
@@ -143,7 +147,30 @@ impl GuestRun {
         self.run_for(2 * suspect_after);
         self.wait_until("a member's fault", GuestRun::members_are_sound);
         self.excused.insert(victim, self.world.now());
+        if let Some(leaver) = leaver {
+            self.excused.insert(leaver, Time::NEVER);
+            self.world.restart(leaver);
+            self.run_for(2 * suspect_after);
+            self.wait_until("a restart", GuestRun::members_are_sound);
+            self.excused.insert(leaver, self.world.now());
+        }
         self.release_guests(2);
+    }
+
+    /// Has a hub step down, and runs until about when the next view serves ahead.
+    fn begin_handover(&mut self) -> NodeId {
+        let (old, timing) =
+            (self.world.view().expect("it has settled").clone(), self.settings.timing.clone());
+        let leaver = self.rng.pick(&old.cells).hub;
+        self.world.command(leaver, harbor_core::views::Command::StepDown);
+        self.add_wave(timing.suspect_after / 2, 100);
+        let end = self.world.now() + timing.suspect_after;
+        while self.world.now() < end && self.world.view().is_some_and(|view| view.id == old.id) {
+            self.run_for(ms(1));
+        }
+        let delay = self.rng.span(ms(0)..=6 * timing.widest_rtt + ms(10));
+        self.run_for(delay);
+        leaver
     }
 
     fn strike_guest(&mut self) {

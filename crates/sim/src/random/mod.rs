@@ -210,6 +210,7 @@ impl fmt::Display for Failed {
             Skew::Arrivals => " --arrivals",
             Skew::Resizing => " --resizing",
             Skew::Feed => " --feed",
+            Skew::Handovers => " --handovers",
             Skew::Guests => " --guests",
             Skew::Collections => " --collections",
         };

@@ -46,14 +46,19 @@ pub enum Skew {
     Resizing,
     /// Mirrors that follow the feed of changes, under the faults of any of the other kinds.
     Feed,
+    /// Role holders that step down, with the faults of any of those kinds in the midst of their handovers.
+    Handovers,
 }
 
 impl Skew {
     /// What decides the faults and the traffic.
     pub(super) fn of_faults(self, seed: u64) -> Skew {
-        use Skew::{Collections, Disks, Feed, Partitions, Resizing, StandIns, Waiting};
+        use Skew::{Collections, Disks, Feed, Handovers, Partitions, Resizing, StandIns, Waiting};
         let others = [Resizing, Partitions, StandIns, Disks, Waiting, Collections];
-        if self == Feed { others.get(seed as usize % 19).copied().unwrap_or(Skew::None) } else { self }
+        match self {
+            Feed | Handovers => others.get(seed as usize % 19).copied().unwrap_or(Skew::None),
+            _ => self,
+        }
     }
 
     pub(super) fn has_waiters(self, seed: u64) -> bool {

@@ -53,6 +53,7 @@ pub(super) struct Trial {
     waiting: Option<Waiting>,
     mirrors: Option<Mirrors>,
     is_loaded: bool,
+    has_handovers: bool,
     watcher: Watcher,
     /// What is submitted from this moment on must commit, within the bound on retries.
     calm_since: Time,
@@ -68,7 +69,9 @@ enum Watcher {
 
 impl Trial {
     pub fn new(seed: u64, skew: Skew, adjust: impl FnOnce(&mut Setup)) -> Trial {
-        let (has_mirrors, skew) = (skew == Skew::Feed, skew.of_faults(seed));
+        let has_handovers = skew == Skew::Handovers;
+        let has_mirrors = skew == Skew::Feed || has_handovers && seed.is_multiple_of(5);
+        let skew = skew.of_faults(seed);
         let mut rng = Rng::with_seed(crate::object_id(seed).0);
         let (mut setup, severity) = plan::draw(seed, skew, &mut rng);
         adjust(&mut setup);
@@ -111,6 +114,7 @@ impl Trial {
             memory,
             rng,
             is_loaded: false,
+            has_handovers,
             watcher: Watcher::Off,
             calm_since: Time::NEVER,
         }
@@ -212,6 +216,9 @@ impl Trial {
         self.mirrors.iter_mut().for_each(|mirrors| mirrors.stir(&mut self.world, &self.chaos.living()));
         let victim = self.stir_redis();
         self.begin_scans();
+        if self.has_handovers && self.chaos.ask_a_holder_to_stop(&mut self.world) {
+            self.run_into_handover();
+        }
         self.chaos.strike(&mut self.world, victim);
         if self.chaos.is_fading() {
             // Nobody falls behind unless something commits.
@@ -239,6 +246,19 @@ impl Trial {
         self.run_for(delay);
         let (node, view) = (blocks_sent(self)?.1?, self.world.view()?);
         Some(if self.rng.one_in(3) { node } else { view.cells[view.cell_of(node)?].hub })
+    }
+
+    /// Until some moment in it, or soon after, with traffic throughout.
+    fn run_into_handover(&mut self) {
+        let (timing, old) = (self.settings.timing.clone(), self.world.view().map(|view| view.id));
+        let span = timing.suspect_after / 4 + 8 * timing.widest_rtt;
+        self.add_wave(span + ms(20), 100);
+        self.add_actions(20);
+        let end = self.world.now() + if self.rng.one_in(4) { span.mul_f64(self.rng.f64()) } else { 4 * span };
+        self.run_until(end, ms(1), |trial| trial.world.view().map(|view| view.id) != old);
+        let delay = self.rng.span(ms(0)..=6 * timing.widest_rtt + ms(10));
+        self.add_wave(delay + ms(1), 20);
+        self.run_for(delay);
     }
 
     fn add_actions(&mut self, most: u32) {

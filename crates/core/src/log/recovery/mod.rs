@@ -10,9 +10,12 @@
 //! 5. Once that is durable, the root proposes the *recovery point*, which says which old epochs count.
 //! 6. A shard that had no table left is rebuilt from fragments in the live view, while the others serve.
 //!
+//! After a [clean end](clean_end) it needs no reports, and there is nothing to load or to carry.
+//!
 //! Nothing old is changed or dropped until a recovery point commits, so a recovery that fails leaves no
 //! trace. `journal/recovery.md` has the argument for safety.
 
+pub(super) mod clean_end;
 mod decoder;
 mod fetcher;
 mod headway;
@@ -28,11 +31,12 @@ pub(super) use loader::Loader;
 pub(super) use supplier::Supplier;
 
 use crate::context::Context;
-use crate::types::messages::{Complaint, Plan, ToLoader, ToRoot};
+use crate::types::messages::{Complaint, HandoverWord, LogMessage, Plan, ToLoader, ToRoot};
 use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
-use crate::types::{Epoch, Format, NodeId, Time};
+use crate::types::{Epoch, Format, NodeId, Rare, Time};
+use clean_end::Partings;
 use fetcher::Fetcher;
 use reports::Reports;
 use std::collections::BTreeMap;
@@ -41,7 +45,10 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct RecoveryCoordinator {
     reports: Reports,
+    partings: Partings,
     plan: Option<Plan>,
+    /// Whether that was made from the partings.
+    is_clean: bool,
     fetcher: Fetcher,
     /// What each hub last said.
     hubs: BTreeMap<NodeId, LoadStage>,
@@ -62,10 +69,9 @@ enum LoadStage {
 
 impl RecoveryCoordinator {
     pub fn receive(&mut self, cx: &mut Context, view: &View, from: NodeId, message: ToRoot) {
-        if !view.is_hub(from) {
-            return;
-        }
         let stage = match message {
+            ToRoot::Parting(parting) => return self.partings.add(from, *parting),
+            _ if !view.is_hub(from) => return,
             ToRoot::Report(member, report) if self.plan.is_none() => {
                 return self.reports.add(member, *report);
             }
@@ -95,9 +101,16 @@ impl RecoveryCoordinator {
 
     pub fn tick(&mut self, cx: &mut Context, view: &View, is_live: bool) -> Time {
         let Some(plan) = &self.plan else {
-            self.plan = self.reports.plan(cx, view);
+            let clean = self.partings.plan(cx, view);
+            self.is_clean = clean.is_some();
+            self.plan = clean.or_else(|| self.reports.plan(cx, view));
             if let Some(plan) = &self.plan {
                 tell_hubs(cx, view, ToLoader::Plan(Box::new(plan.clone())));
+                if self.is_clean {
+                    cx.reached(Rare::NothingToRecover);
+                    self.carried = Some(plan.last);
+                    tell_hubs(cx, view, ToLoader::Carry(plan.last, None));
+                }
             }
             return self.reports.wake();
         };
@@ -149,10 +162,11 @@ impl RecoveryCoordinator {
         tell_hubs(cx, view, ToLoader::Rebuilding(self.rebuilding.keys().copied().collect()));
     }
 
-    /// Once every hub has seen the carried epochs become durable.
-    pub fn take_recovery_point(&mut self, view: &View) -> Option<RecoveryPoint> {
+    /// Once every hub has seen the carried epochs become durable. It lacks its members, which are the view's.
+    pub fn take_recovery_point(&mut self, cx: &mut Context, view: &View) -> Option<RecoveryPoint> {
         let (plan, carried) = (self.plan.as_ref()?, self.carried?);
-        if self.has_proposed || !self.hubs.values().all(|stage| matches!(stage, LoadStage::Ready)) {
+        if self.has_proposed || !view.hubs().all(|hub| matches!(self.hubs.get(&hub), Some(LoadStage::Ready)))
+        {
             return None;
         }
         self.has_proposed = true;
@@ -171,7 +185,11 @@ impl RecoveryCoordinator {
             },
         };
         history.unheard.retain(|&member| !self.reports.has_heard(member));
-        Some(RecoveryPoint { members: view.members.clone(), first_epoch: carried.next(), history })
+        let point = RecoveryPoint { members: Vec::new(), first_epoch: carried.next(), history };
+        for hub in view.hubs().filter(|_| self.is_clean) {
+            cx.send_now(hub, LogMessage::Handover(HandoverWord::Proposed(Box::new(point.clone()))));
+        }
+        Some(point)
     }
 
     pub fn trouble(&self) -> Option<Trouble> {

@@ -5,7 +5,7 @@ use crate::types::charge::Charge;
 use crate::types::disk::{FileSystemId, StoreId, Tenure};
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, UserId, Value};
 use crate::types::memory::Memory;
-use crate::types::recovery_point::{LogPosition, Progress, Span, ViewTag};
+use crate::types::recovery_point::{LogPosition, Progress, RecoveryPoint, Span, ViewTag};
 use crate::types::scan::{Page, Scan, ScanId, Summary};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -44,6 +44,29 @@ pub(crate) enum LogMessage {
     FileSystems(Vec<(NodeId, FileSystemId)>),
     /// Between any two members.
     Repair(Box<Repairing>),
+    Handover(HandoverWord),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum HandoverWord {
+    /// Between the old view's hubs: the sender closes only the epochs that others have.
+    Stopped,
+    /// From such a hub to its members and standbys: it has nothing more for them.
+    Done,
+    /// From the new root to its hubs: there was nothing to recover. The point lacks its members.
+    Proposed(Box<RecoveryPoint>),
+    /// From such a hub to its members.
+    Attach,
+}
+
+/// What a hub of either view says as it enters a planned one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parting {
+    /// As a hub of the old view, it has closed the epochs through this one.
+    pub closed: Option<Epoch>,
+    pub progress: Progress,
+    /// As a home of the new view, it has all its tables, and their updates through this epoch.
+    pub reach: Option<Epoch>,
 }
 
 /// An object's value, logged again by a checkpoint.
@@ -252,6 +275,7 @@ pub(crate) enum ToStandby {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToRoot {
     Report(NodeId, Box<RecoveryReport>),
+    Parting(Box<Parting>),
     /// The next epoch that the sender lacks of each shard that it is loading.
     Loading(Vec<(usize, Epoch)>),
     /// The sender has all that it needs. Rewriting its tables would take this many epochs.

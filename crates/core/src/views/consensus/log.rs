@@ -66,11 +66,11 @@ impl RaftLog {
         self.records.push_back(record);
     }
 
-    /// Whether a new view has been proposed, and is not yet known to be committed.
+    /// Whether a view that is not planned has been proposed, and is not yet known to be committed.
     pub fn proposes_view(&self) -> bool {
         let pending = self.record(self.end().index).filter(|_| self.applied < self.end().index);
-        pending
-            .is_some_and(|record| matches!(postcard::from_bytes(&record.data), Ok(ClusterEntry::View { .. })))
+        let entry = pending.and_then(|record| postcard::from_bytes(&record.data).ok());
+        matches!(entry, Some(ClusterEntry::View { placement, .. }) if !placement.reason.is_planned())
     }
 
     /// Applies one more record, and returns whether there was one.

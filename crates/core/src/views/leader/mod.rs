@@ -6,6 +6,7 @@
 mod admission;
 mod brief_word;
 mod connectivity;
+mod departures;
 mod detector;
 mod fallback;
 mod heartbeat;
@@ -29,6 +30,7 @@ use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use admission::install_snapshot;
 use brief_word::BriefWord;
+use departures::is_handing_over;
 use detector::{FailureDetector, Peer, Standing};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -291,7 +293,8 @@ impl Leader {
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
         let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx) || self.is_sick(cx));
         let successor = successor.or_else(|| self.draw_successor(cx, group));
-        if let Some(successor) = successor {
+        if let Some(successor) = successor.filter(|_| !is_handing_over(cx, state, self.view_changer.entered))
+        {
             self.hand_over(cx, group, successor);
         }
         self.keep_routes(cx, group, successor.is_some());
@@ -362,7 +365,7 @@ impl Leader {
             return Some(ClusterEntry::RecoveryPoint(view, recovery_point));
         }
         let view = self.view_changer.tick(cx, group, &mut self.detector);
-        if view.is_some() || !group.is_idle() {
+        if view.is_some() || !group.is_idle() || is_handing_over(cx, state, self.view_changer.entered) {
             return view;
         }
         if state.voter_config.is_joint() {

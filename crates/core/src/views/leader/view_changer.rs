@@ -4,6 +4,7 @@
 //! leader takes a *poll* of everybody, and by the time the doubt is certain it knows who is left.
 
 use super::connectivity::ConnectivityMatrix;
+use super::departures::Departures;
 use super::detector::{FailureDetector, Peer, Standing, standbys_are_warm};
 use super::fallback::Fallback;
 use super::holders::{holders, needed};
@@ -34,7 +35,7 @@ const COMPLAINTS_A_NODE: usize = 8;
 #[derive(Default)]
 pub(super) struct ViewChanger {
     view: ViewId,
-    entered: Time,
+    pub entered: Time,
     live_since: Option<Time>,
     complaints: BTreeMap<NodeId, Vec<Complaint>>,
     poll: Option<Time>,
@@ -49,6 +50,7 @@ pub(super) struct ViewChanger {
     has_probed: bool,
     pub fallback: Fallback,
     slow_holders: SlowHolders,
+    departures: Departures,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
     next_look: Time,
@@ -259,10 +261,7 @@ impl ViewChanger {
         let up = detector.count_up(members);
         let lost = |(held_as, peer): (Incarnation, &Peer)| {
             let restarted = peer.identity.is_some_and(|(incarnation, _)| incarnation != held_as);
-            peer.is_down()
-                || peer.has_lost_disk()
-                || restarted
-                || peer.standing == Standing::Retiring && up > 0
+            peer.is_down() || peer.has_lost_disk() || restarted
         };
         let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts);
         let ends_view = |complaint: &Complaint| match complaint {
@@ -286,6 +285,8 @@ impl ViewChanger {
             Some(Reason::Improvement)
         } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
+        } else if self.departures.are_due(cx, state, detector) {
+            Some(Reason::HolderStops)
         } else if judges_speed && self.slow_holders.should_end_view(cx, placement, detector, self.live_since)
         {
             Some(Reason::HolderSlow)

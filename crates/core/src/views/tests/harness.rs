@@ -339,6 +339,7 @@ impl Cluster {
                 self.check(node, &process, &event);
             }
             match event {
+                ViewEvent::Planned(_) => process.views.enter_next(),
                 ViewEvent::Entered(view) => process.enter(view),
                 // There is no data here, so a live view is all that it takes.
                 ViewEvent::Live(point) => {
@@ -370,6 +371,7 @@ impl Cluster {
 
     fn check(&mut self, node: usize, process: &Process, event: &ViewEvent) {
         match event {
+            ViewEvent::Planned(_) => {}
             ViewEvent::Entered(view) => {
                 assert!(process.view.as_ref().is_none_or(|old| old.id < view.id), "node {node} went back");
                 assert_eq!(
