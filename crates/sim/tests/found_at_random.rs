@@ -17,6 +17,11 @@ fn a_clock_that_jumps_back_stops_no_timer() {
     story.expect("berth", 2);
 }
 
+/// Newcomers enter the next view while the old one still serves.
+fn all_have_left(story: &Story, old: harbor_core::ViewId) -> bool {
+    story.nodes().into_iter().all(|id| story.node(id).unwrap().view().is_some_and(|view| view.id > old))
+}
+
 #[test]
 fn a_long_change_of_membership_leaves_nobody_in_doubt() {
     let give_up_after = ms(500);
@@ -33,7 +38,7 @@ fn a_long_change_of_membership_leaves_nobody_in_doubt() {
     // With two at once, the whole state is logged afresh.
     let (old_view, newcomers) = (story.view().id, [(); 2].map(|()| story.start_newcomer(0, 0)));
     story.command(NodeId(0), Command::Add(newcomers.into()));
-    story.run_until("the change begins", |story| story.view().id > old_view);
+    story.run_until("the change begins", |story| all_have_left(story, old_view));
     let booking = story.submit(NodeId(0), txn().add("berth", 1));
     let ended = story.expect_commit(booking);
     assert!(
@@ -95,7 +100,7 @@ fn a_long_copy_of_a_table_leaves_nobody_in_doubt_unless_cut_off() {
         let old_view = story.view().id;
         let newcomers = (0..9).map(|number| story.start_newcomer(number % 3, 1)).collect();
         story.command(NodeId(0), Command::Add(newcomers));
-        story.run_until("the change begins", |story| story.view().id > old_view);
+        story.run_until("the change begins", |story| all_have_left(story, old_view));
         let (view, leader) = (story.view(), story.leader().unwrap());
         let cell =
             view.cells.iter().find(|cell| !cell.members.contains(&leader) && cell.members[0].0 < 9).unwrap();
