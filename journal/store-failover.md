@@ -30,3 +30,10 @@ The simulator showed nothing, since a new file costs it one plain sync.
 
 Only the process that made a file knows that its blocks are where it synced them. So members now name their stores as they say hello, and the hub appoints the same one each time.
 Two or three stores still get a new keeper when a hub dies. The write quorum can do without two.
+
+## A member that comes back
+A member that was dead for 3 s served only 9.6 s after its start. Its store had all its slices, but it repaired some 400 epochs, and with k = 250 each means decoding and coding the whole epoch.
+Its walk through the packs' heads began at the mark, and then leapt back to the pack that its bookmark named. So it found the last 128 and the old ones, and none between. The story of a restart had missed only 20.
+It now follows the heads, and takes the bookmark's pack only if they lead no further.
+
+We first blamed the reading back of its slices, which takes a seek for each. The trace had no slow read.

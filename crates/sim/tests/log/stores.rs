@@ -340,6 +340,22 @@ fn a_member_that_restarts_has_missed_nothing_and_makes_nobody_write_again() {
 }
 
 #[test]
+fn a_member_that_was_away_for_more_packs_than_a_head_lists_finds_them_all() {
+    let mut story = Story::with(Setup { stores: true, ..Setup::new(5) });
+    let (hub, member) = (hub_and_others(&story).0, story.plain_members()[0]);
+    story.run_for(ms(600));
+    story.commit(hub, txn().set("berth", 1));
+    story.run_for(ms(600));
+    story.kill(member);
+    (0..300).for_each(|_| _ = story.commit(hub, txn().add("berth", 1)));
+    story.run_for(ms(100));
+    story.start(member);
+    story.run_until("it has caught up", |story| story.is_caught_up(member));
+    assert_eq!([Rare::EpochsRepaired, Rare::CheckpointHurriedForMember].map(|it| story.reached(it)), [0; 2]);
+    assert!(story.holdings(member).unwrap().epochs.len() > 300);
+}
+
+#[test]
 fn a_member_that_is_emptied_or_put_back_lists_nothing_that_its_directory_did_not_know_of() {
     let story = |is_emptied: bool, planted| {
         let mut story = one_store(5, 0, planted);

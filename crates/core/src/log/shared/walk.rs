@@ -65,7 +65,12 @@ impl PackWalk {
         let place = match self.roster {
             None if self.needs_roster => self.untried.pop_last(),
             _ if self.is_complete => None,
-            _ => self.untried.pop_first(),
+            // The pack that was seen before may lie far behind those that are listed, and would skip all between.
+            _ => {
+                let listed =
+                    self.untried.iter().copied().find(|place| self.entries.contains_key(&place.epoch));
+                listed.and_then(|place| self.untried.take(&place)).or_else(|| self.untried.pop_first())
+            }
         };
         self.reading = place.map(|place| {
             let file = StoreFile::Segment(self.tenure, place.segment);
