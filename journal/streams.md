@@ -3,5 +3,56 @@
 **Decision.** A stream is one ordered set of records: its entries, groups, consumers and pending entries. The recent ones lie in its key's object, and the older ones in a ranked tree.
 So adding, delivering and acknowledging touch one object, as `INCR` does. A *spill* moves records to the tree, in a transaction of its own. The protocol knows nothing of this. The code is in `crates/harbor/src/tree/stream/`.
 
+## The problem
+BullMQ, RQ and Taskiq need streams, and Dramatiq needs `KEYS` in a script. Each `XADD` must know the last id, so all writers of a stream take turns, and there may be hundreds.
+Harbor is good at that only while each has declared all that it needs. One that discovers an object loses its run, and so do all who are queued behind it.
+
+Before the design we timed hot keys through the Redis port, with 256 connections, on three nodes of a busy machine. Through one node `INCR` had 8,100 a second, and `LPUSH`, whose end fills up, 3,300. Through another both had 14,000.
+A script that changed a value of 2, 8 or 24 KB had 6,300, 6,200 and 7,100 on the first, and 18,400, 16,200 and 12,600 on the second. So we took a large object to be cheaper than a discovery.
+
+## The shape
+Only the last of each row was built.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where new entries go | The feed; a ranked tree; a part, as a queue's end is; the key's object | **The key's object.** The feed gives no id inside the transaction. A tree logs its whole path for each entry. A part must be guessed, while every command and script declares the key |
+| Where groups go | Keys of their own; the tree; with the entries | **With the entries.** `RENAME`, `COPY`, `DEL` and expiry then need nothing new. The price is that a stream's groups take turns with each other |
+| A record that is in the tree, and changes | A tombstone in the root; or it moves | **It moves,** so no record is in both. The root knows the greatest id in the tree, and so a new pending entry needs no look there |
+| Who spills | The writer that fills the root; or a transaction of its own | **Its own,** as [a split](tables.md#splits-that-are-put-off) has. It is asked for at each 4 KiB, and declares the last leaf and twelve names. A writer spills by itself at 512 KiB, or once it has added 16 KiB alone |
+| Trimming with each entry | Remove from the tree; or count | **Count.** The root says how many of the tree's first entries are dead, and the next spill frees them. BullMQ trims with each event |
+| An entry's form | Packed pairs; or a record in CBOR | **CBOR.** The feed, exports and both libraries then read a Redis client's entry with no new code |
+| `$` in a blocking read | Fix it in the first run; or in a transaction before | **Before.** A run that waits commits nothing, so what it has read may never have happened |
+| The feed | Each operation says what it did; or [compare](feed.md) | **Compare,** as for all collections. What is gone and was never read can only have been trimmed |
+| A salvage | | The root holds the top's checksum, so it keeps one state. If any part is newer than the root, all entries are set aside |
+
+## `KEYS` in a script
+No transaction can hold the keys that do not exist yet.
+
+| Option | Verdict |
+|---|---|
+| List first, and then run | A script that counts `item:*` and reads a counter of them gets a wrong answer, and two that each find no `lock:*` both take one |
+| The same, and check that what it read is unchanged | Right only for readers. Dramatiq's script writes keys that change all the time |
+| List while it holds its turn | A reader of a snapshot could still see a key that the script missed, and not the script's writes |
+| **Hold all others up, as [a flush](flushing.md) does** | Right, and what Redis does. It costs a change of view |
+
+It lists once beside the others first, and refuses if that takes 2 s. Otherwise a large cluster would stop at each of Dramatiq's clean-ups, only to fail.
+
+## Job queues under faults
+`crates/redis/tests/redis/applications/kills/run.py` has one producer and four workers, and a fault every few seconds for 70 s. Jobs are noted outside Harbor.
+
+| | Killed | Jobs | Faults | Lost | Run again |
+|---|---|--:|--:|--:|--:|
+| BullMQ | Workers, the hub, and a minority | 2,791 | 32 | **0** | 2 |
+| Celery | The hub, and a minority | 3,402 | 24 | **5** | 33 |
+| Celery | Workers | 3,674 | 48 | **14** | 0 |
+| Celery on Redis | Workers | 3,907 | 47 | **14** | 0 |
+
+**So we missed the aim that Celery loses none, and no server can meet it.** It takes a job with `BRPOP`, and lists it as unacknowledged with a later command. The job is gone if the worker or its connection dies between the two.
+A further run, with the feed on, lost 3 of 2,999 in 21 faults of nodes. The feed had every acknowledged push, those three too, and the list ended empty. So they were popped, and not lost by Harbor.
+
 ## How we know
-- A model test runs random operations, with spills that come late or never.
+- Random commands, blocks and scripts get the same replies as from Redis 7.0.15, in both protocols, on streams of up to thousands of entries. We had written three things as later versions have them: one error's text, a check in `XSETID`, and a limit on `BLOCK`.
+- A model test runs random operations with spills that come late or never. It keeps a copy by the feed's notes, demands that no part is left, and salvages objects of mixed ages.
+- `harbor sim --collections` has a stream in seeds 500 to 599 of each 1,000, under the usual faults.
+- The audit's `--streams` checks that each acknowledged entry is there once, with ids in the order of time, and that a follower skips none. A group must deliver each entry anew once, and keep it pending until just one acknowledgement finds it so.
+- The model and the simulator catch a planted bug, a delivery that is not listed as pending.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the outside programs that some tests use: Redis, PostgreSQL, promtool and Chromium, from Debian's
-# packages, and under target/test-tools redis-py, Jedis, huey, Celery, arq, and what builds and tests the Python package.
+# packages, and under target/test-tools redis-py, Jedis, six job queues, and what builds and tests the Python package.
 # Without them those tests say that they skip.
 #
 # It asks for no password, starts no service, installs what it can, and fails if anything is still missing.
@@ -53,6 +53,9 @@ cmp --silent python/requirements-test.txt "$tools/python-package/requirements-te
 [ -d "$tools/applications/celery" ] ||
     python3 -m pip install --quiet --target "$tools/applications" huey==3.6.1 celery==5.7.0 kombu==5.7.0 redis==8.2.1 ||
     failed+=(huey Celery)
+[ -d "$tools/queues/taskiq" ] ||
+    python3 -m pip install --quiet --target "$tools/queues" rq==3.1.0 dramatiq==2.2.1 taskiq==0.13.0 taskiq-redis==1.2.4 redis==8.2.1 ||
+    failed+=(RQ Dramatiq Taskiq)
 # It wants an older redis-py than Celery does.
 [ -d "$tools/arq/arq" ] || python3 -m pip install --quiet --target "$tools/arq" arq==0.28.0 || failed+=(arq)
 compgen -G "$tools/java/jedis-*.jar" >/dev/null ||

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use crate::api::ageing::SCRIPT_TERM;
+pub use crate::api::alone::{Alone, Listed};
 pub use crate::api::flush::Flushed;
 pub use crate::api::load::{BackgroundLoad, LOAD_BATCH};
 pub use crate::api::receipts::WITHHELD;
@@ -220,7 +221,12 @@ impl Internal<'_> {
 }
 
 /// For the Redis layer, and its tests.
-impl Internal<'_> {
+impl<'a> Internal<'a> {
+    /// Holds all other transactions up, for one that lists the keys with this prefix.
+    pub fn alone(self, prefix: &[u8], cancel: &crate::Cancel) -> Result<Alone<'a>> {
+        Alone::begin(self.0, prefix, cancel)
+    }
+
     /// Whether the node could commit just now, for all that it knows.
     pub fn is_in_touch(self) -> bool {
         !self.0.node().restore_check.holds_any() && self.0.runtime().driver.lock().node.is_in_touch()

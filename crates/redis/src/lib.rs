@@ -6,7 +6,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
-//! Commands run on the library's public transactions. Only `FLUSHALL` and the receipts of `ONCE`
+//! Commands run on the library's public transactions. Only `FLUSHALL`, a script's `KEYS` and the receipts of `ONCE`
 //! use `harbor::internal`, for stored entries and the retention; the simulator's planted bugs come from there too.
 //!
 //! From the socket inward:

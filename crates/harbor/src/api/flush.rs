@@ -69,10 +69,10 @@ pub(crate) fn settle(harbor: &Harbor, marker: Marker) -> Result<()> {
 }
 
 /// While this lasts, a node that [stops](Harbor::shutdown) waits.
-struct AtWork<'a>(&'a AtomicUsize);
+pub(super) struct AtWork<'a>(&'a AtomicUsize);
 
 impl AtWork<'_> {
-    fn on(harbor: &Harbor) -> AtWork<'_> {
+    pub fn on(harbor: &Harbor) -> AtWork<'_> {
         harbor.node().flushes.fetch_add(1, SeqCst);
         AtWork(&harbor.node().flushes)
     }
@@ -84,11 +84,11 @@ impl Drop for AtWork<'_> {
     }
 }
 
-fn ending(harbor: &Harbor, mode: Mode) -> Transaction<'_> {
+pub(super) fn ending(harbor: &Harbor, mode: Mode) -> Transaction<'_> {
     Marker::transaction(harbor, mode).ending_flush()
 }
 
-fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
+pub(super) fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
     // To wait for another flush is an outage, in which a client may give up.
     let _held = harbor.node().restore_check.held.clone();
     Marker::transaction(harbor, Mode::Write).withdraw_with(cancel).run(|tx| match read_marker(tx)? {
@@ -119,7 +119,7 @@ fn commit(
     })
 }
 
-fn remove(tx: &mut Tx, marker: Marker) -> Result<()> {
+pub(super) fn remove(tx: &mut Tx, marker: Marker) -> Result<()> {
     if read_any_marker(tx)? == Some(marker) { tx.write(MARKER, None) } else { Ok(()) }
 }
 

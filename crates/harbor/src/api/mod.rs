@@ -4,6 +4,7 @@
 //! runtime's inbox. Its result comes back through a callback, or [`pending`].
 
 pub(crate) mod ageing;
+pub(crate) mod alone;
 pub(crate) mod bad_objects;
 pub(crate) mod batches;
 mod collector;

@@ -61,6 +61,7 @@ pub struct Transaction<'a> {
     is_withdrawable: bool,
     /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_exempt: bool,
+    heeds_memory_limit: bool,
     ends_flush: bool,
     brings_data: bool,
     is_rationed: bool,
@@ -86,6 +87,7 @@ impl<'a> Transaction<'a> {
             cancels: [None, None],
             is_withdrawable: false,
             is_exempt: false,
+            heeds_memory_limit: false,
             ends_flush: false,
             brings_data: false,
             is_rationed: false,
@@ -102,6 +104,11 @@ impl<'a> Transaction<'a> {
     /// Even a node that is stopping takes it, since its open transactions may be held up.
     pub(super) fn ending_flush(self) -> Self {
         Transaction { ends_flush: true, ..self }
+    }
+
+    /// For an exempt one that runs a client's body.
+    pub(super) fn within_memory_limit(self) -> Self {
+        Transaction { heeds_memory_limit: true, ..self }
     }
 
     /// For an exempt one that full disks must refuse all the same.
@@ -317,7 +324,7 @@ impl<'a> Transaction<'a> {
             permit: Some(self.node.capacity.take()),
             cancels: self.cancels,
             is_withdrawable: self.is_withdrawable,
-            ignores_memory_limit: self.is_exempt,
+            ignores_memory_limit: self.is_exempt && !self.heeds_memory_limit,
             brings_data: self.brings_data,
             is_rationed: self.is_rationed,
             shares_thread: self.shares_thread,

@@ -2,8 +2,9 @@
 
 use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
+use super::{Command, Keys};
 use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Database, client_name, type_name};
+use crate::keyspace::{Database, Keyspace, client_name, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::internal::Flushed;
@@ -54,6 +55,14 @@ pub fn keys(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
             Ok(())
         })?;
     Ok(Reply::Array(keys.into_iter().map(Reply::Bulk).collect()))
+}
+
+/// `KEYS`, when a script calls it.
+pub static KEYS_IN_SCRIPT: Command = Command::reading("keys", 2, Keys::None, keys_in_script);
+
+fn keys_in_script(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    let (pattern, literal) = (Glob::new(&args[1])?, args[1].split(|byte| b"*?[\\".contains(byte)).next());
+    Ok(Reply::bulks(keyspace.keys(literal.unwrap_or_default(), |key| pattern.matches(key))?))
 }
 
 /// The homes keep count of database 0 alone.

@@ -117,7 +117,11 @@ fn client_id(session: &mut Session, _: &[Arg]) -> Outcome {
 fn client_info(session: &mut Session, _: &[Arg]) -> Outcome {
     let (id, name, resp) = (session.id, session.name.escape_ascii(), version(session.protocol));
     let user = session.user.as_ref().map_or("", |(user, _)| user);
-    Ok(Reply::Text(format!("id={id} name={name} db={} user={user} resp={resp}\n", session.database)))
+    let addr = session.address.map(|address| address.to_string()).unwrap_or_default();
+    Ok(Reply::Text(format!(
+        "id={id} addr={addr} name={name} db={} user={user} resp={resp}\n",
+        session.database
+    )))
 }
 
 /// `INFO` has only one statistic.

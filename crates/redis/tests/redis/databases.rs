@@ -41,7 +41,8 @@ fn clearing_a_cache_spares_the_library_s_objects_and_they_never_see_it() {
     cache.converse("FLUSHDB -> +OK \n MGET berth page -> *[$-1, $-1] \n SET page again -> +OK");
     assert_eq!(&*harbor.atomically(|tx| tx.get_raw("berth")).unwrap().unwrap(), b"Aurora");
     cluster.client(2).converse("FLUSHDB -> +OK \n GET berth -> $-1");
-    cache.converse("GET page -> \"again\" \n CLIENT INFO -> \"id=1 name= db=1 ...");
+    cache.converse("GET page -> \"again\" \n CLIENT INFO -> \"id=1 addr=127...");
+    assert!(cache.ask("CLIENT INFO").contains(" name= db=1 "));
 }
 
 #[test]

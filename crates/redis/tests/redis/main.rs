@@ -28,6 +28,7 @@ mod nearly_full;
 mod open_bugs;
 mod other_clients;
 mod readers;
+mod script_keys;
 mod script_time;
 mod scripts;
 mod security;

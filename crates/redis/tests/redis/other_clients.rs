@@ -78,6 +78,21 @@ fn celery() {
 }
 
 #[test]
+fn rq() {
+    run_application("queues", "rq", "RQ ran 10 jobs");
+}
+
+#[test]
+fn dramatiq() {
+    run_application("queues", "dramatiq", "Dramatiq ran 5 tasks");
+}
+
+#[test]
+fn taskiq() {
+    run_application("queues", "taskiq", "Taskiq ran 20 tasks");
+}
+
+#[test]
 fn arq() {
     run_application("arq", "arq", "arq ran 52 tasks");
 }

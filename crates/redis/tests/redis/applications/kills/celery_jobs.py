@@ -1,0 +1,31 @@
+"""For run.py: `celery_jobs.py PORT produce|work`. Tasks are acknowledged once they have run, as Celery advises for work that must not be lost."""
+
+import contextlib
+import itertools
+import sys
+import time
+
+from celery import Celery
+
+app = Celery("jobs", broker=f"redis://127.0.0.1:{sys.argv[1]}")
+app.conf.update(task_acks_late=True, broker_transport_options={"visibility_timeout": 5})
+
+
+def note(name, number):
+    with open(name, "a") as file:
+        file.write(f"{number}\n")
+
+
+@app.task(name="lift")
+def lift(number):
+    time.sleep(0.02)
+    note("done", number)
+
+
+if sys.argv[2] == "work":
+    app.worker_main(["--quiet", "worker", "--pool", "solo", "--without-mingle", "--loglevel", "critical"])
+for number in itertools.count() if sys.argv[2] == "produce" else ():
+    with contextlib.suppress(Exception):
+        lift.delay(number)
+        note("queued", number)
+    time.sleep(0.01)
