@@ -211,8 +211,8 @@ fn any_role_may_die_or_freeze_at_any_step() {
 }
 
 /// The new view serves ahead, and never goes live. Returns whether a write of that time is lost.
-fn loses_a_write_that_was_made_ahead(planted: Option<Bug>) -> bool {
-    let mut story = Story::with(port().with(|settings| settings.planted = planted));
+fn loses_a_write_that_was_made_ahead(stores: bool, planted: Option<Bug>) -> bool {
+    let mut story = Story::with(Setup { stores, ..port() }.with(|settings| settings.planted = planted));
     let (old, leader, member) = (story.view(), story.leader().unwrap(), story.plain_members()[0]);
     story.hold_from(old.root, leader, MessageKind::RecoveryPoint);
     story.command(old.shards[0].home, Command::StepDown);
@@ -230,8 +230,10 @@ fn loses_a_write_that_was_made_ahead(planted: Option<Bug>) -> bool {
 
 #[test]
 fn a_view_that_serves_ahead_acknowledges_nothing() {
-    assert!(!loses_a_write_that_was_made_ahead(None));
-    assert!(loses_a_write_that_was_made_ahead(Some(Bug::AcknowledgeBeforeRecoveryPoint)));
+    assert!(!loses_a_write_that_was_made_ahead(true, None));
+    assert!(!loses_a_write_that_was_made_ahead(false, None));
+    // Members in stores wait for their keepers, so there the bug shows only as a recovery that refuses.
+    assert!(loses_a_write_that_was_made_ahead(false, Some(Bug::AcknowledgeBeforeRecoveryPoint)));
 }
 
 /// Only the hub that stops learns that the last epoch is durable, and its word comes late. Returns the counter afterwards.
