@@ -18,12 +18,22 @@ const LARGEST_BLOCK: usize = BYTES / 8;
 const SMALL_BLOCK: usize = 1 << 10;
 const WORTH_A_SEARCH: usize = BYTES / 32;
 
-/// Where the page is. Until there is one, an address that no block can have.
-static START: AtomicUsize = AtomicUsize::new(BYTES.wrapping_neg());
 static HEAP: Mutex<Talc<Manual, DefaultBinning>> = Mutex::new(Talc::new(Manual));
-/// Once it has had no room for a small block, it is not searched again until so many more bytes have come back.
-static AWAITED: AtomicUsize = AtomicUsize::new(0);
-static IS_PREFERRED: AtomicBool = AtomicBool::new(false);
+static PAGE: Page = Page {
+    start: AtomicUsize::new(BYTES.wrapping_neg()),
+    awaited: AtomicUsize::new(0),
+    is_preferred: AtomicBool::new(false),
+};
+
+/// Each freeing reads this, so it has one cache line.
+#[repr(align(64))]
+struct Page {
+    /// Until there is one, an address that no block can have.
+    start: AtomicUsize,
+    /// Once it has had no room for a small block, it is not searched again until so many more bytes have come back.
+    awaited: AtomicUsize,
+    is_preferred: AtomicBool,
+}
 
 /// Says whether new blocks go to the dense page, while it has room. That suits a process that is mostly asleep.
 ///
@@ -37,18 +47,24 @@ pub fn prefer_dense_page(is_preferred: bool) {
             mmap_anonymous(null_mut(), 2 * BYTES, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE);
         let Ok(mapped) = mapped else { return };
         let start = mapped.cast::<u8>().map_addr(|address| address.next_multiple_of(BYTES));
-        START.store(start.addr(), Relaxed);
+        PAGE.start.store(start.addr(), Relaxed);
         _ = madvise(start.cast(), BYTES, Advice::LinuxHugepage);
         HEAP.lock().unwrap_or_else(PoisonError::into_inner).claim(start, BYTES);
     });
-    IS_PREFERRED.store(is_preferred, Relaxed);
+    PAGE.is_preferred.store(is_preferred, Relaxed);
 }
 
 pub(crate) struct DensePage;
 
 impl DensePage {
     pub fn contains(block: *mut u8) -> bool {
-        block.addr().wrapping_sub(START.load(Relaxed)) < BYTES
+        block.addr().wrapping_sub(PAGE.start.load(Relaxed)) < BYTES
+    }
+
+    /// Whether a thread may keep that freed block for its next use. A backlog spills out of the page, and blocks that were
+    /// held back then would go round for ever. So while the page has room only its own are, and while it is full only others.
+    pub fn may_be_held_back(block: *mut u8) -> bool {
+        !PAGE.is_preferred.load(Relaxed) || DensePage::contains(block) == (PAGE.awaited.load(Relaxed) == 0)
     }
 }
 
@@ -56,21 +72,22 @@ impl DensePage {
 unsafe impl GlobalAlloc for DensePage {
     /// Never waits for another thread, but fails.
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if layout.size() > LARGEST_BLOCK || !IS_PREFERRED.load(Relaxed) || AWAITED.load(Relaxed) > 0 {
+        if layout.size() > LARGEST_BLOCK || !PAGE.is_preferred.load(Relaxed) || PAGE.awaited.load(Relaxed) > 0
+        {
             return null_mut();
         }
         let Ok(mut heap) = HEAP.try_lock() else { return null_mut() };
         // SAFETY: the caller's layout is not empty.
         let block = unsafe { heap.try_allocate(layout) };
         if block.is_none() && layout.size() <= SMALL_BLOCK {
-            AWAITED.store(WORTH_A_SEARCH, Relaxed);
+            PAGE.awaited.store(WORTH_A_SEARCH, Relaxed);
         }
         block.map_or(null_mut(), NonNull::as_ptr)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let mut heap = HEAP.lock().unwrap_or_else(PoisonError::into_inner);
-        AWAITED.store(AWAITED.load(Relaxed).saturating_sub(layout.size()), Relaxed);
+        PAGE.awaited.store(PAGE.awaited.load(Relaxed).saturating_sub(layout.size()), Relaxed);
         // SAFETY: the caller had it from here, with this layout.
         unsafe { heap.deallocate(block, layout) }
     }

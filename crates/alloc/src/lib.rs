@@ -79,7 +79,7 @@ unsafe impl GlobalAlloc for Allocator {
         let class = Class::of(layout);
         // SAFETY: the caller gives the block up, and it is of this class.
         let push = |class: Class| class.with_stack(|stack| unsafe { stack.push(class, block) });
-        if class.and_then(push) != Some(true) {
+        if class.filter(|_| DensePage::may_be_held_back(block)).and_then(push) != Some(true) {
             // SAFETY: it was allocated with this layout.
             unsafe { Heap::of(block).dealloc(block, class.map_or(layout, Class::layout)) }
         }
