@@ -26,14 +26,15 @@ pub fn follow_roles(harbor: &Harbor) {
     let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
     let cores = Cores::allowed();
     let followed = Mutex::new((0, cores.undivided()));
-    harbor.internal().watch_views(move |view, leads| {
+    harbor.internal().watch_views(move |view, duties| {
         // A call that is slow may be overtaken by the next.
         let Some(mut followed) = followed.lock().ok().filter(|last| last.0 <= view.id.0) else { return };
-        let holds_role = view.holders.contains_key(&me);
-        set_memory(if holds_role { MemoryProfile::Large } else { MemoryProfile::Small });
+        // Every commit waits for a keeper too, which would fault in each pack's pages afresh.
+        let serves = view.holders.contains_key(&me) || duties.keeps;
+        set_memory(if serves { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
-        set_nice(if holds_role || leads { initial - ROLE_BOOST } else { initial });
+        set_nice(if serves || duties.leads { initial - ROLE_BOOST } else { initial });
         let allotment = cores.allot(view, me);
         if std::mem::replace(&mut *followed, (view.id.0, allotment)).1 != allotment {
             move_to(allotment);

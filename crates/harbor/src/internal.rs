@@ -29,7 +29,7 @@ pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 pub use crate::net::Fault;
 pub use crate::net::Strangers;
 pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams, free_disk_bytes};
-pub use crate::runtime::Pulse;
+pub use crate::runtime::{Duties, Pulse};
 pub use crate::users::{Login, Roster};
 pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
@@ -280,9 +280,9 @@ impl<'a> Internal<'a> {
 
 /// For a process that sets its own priority. Watchers are called on the node's own thread.
 impl Internal<'_> {
-    /// Calls `watcher` with the present view if there is one, and with each later one. It is also told whether this
-    /// node is the leader, and is called again when that changes.
-    pub fn watch_views(self, watcher: impl Fn(&View, bool) + Send + Sync + 'static) {
+    /// Calls `watcher` with the present view if there is one, and with each later one. It is called again when this
+    /// node's duties change.
+    pub fn watch_views(self, watcher: impl Fn(&View, Duties) + Send + Sync + 'static) {
         let watcher = Arc::new(watcher);
         self.0.runtime().with_driver(|driver, _| {
             driver.watchers.add(watcher.clone(), &driver.node, &mut driver.workers);

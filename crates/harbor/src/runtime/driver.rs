@@ -22,6 +22,7 @@ use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
 use crate::troubles::describe_halt;
 use futures_channel::oneshot;
 use harbor_core::client::Failure;
+use harbor_core::disk::File;
 use harbor_core::pacer::Pacer;
 use harbor_core::{
     Boot, Client, Effect, Format, Guest, Incarnation, Node, NodeId, Packet, Party, Settings, Time, ViewId,
@@ -309,7 +310,10 @@ impl Driver {
                 Effect::EndTrial(peer, end) => resources.net.end_trial(now, peer, end),
                 Effect::Line(line, op) => self.operate_line(line, op),
                 Effect::Disk(id, file, op) => {
-                    resources.disk.as_mut().expect("a guest stores nothing").push(id, file, op)
+                    resources.disk.as_mut().expect("a guest stores nothing").push(id, file, op);
+                    if matches!(file, File::Kept(_)) {
+                        self.watchers.note_keeping(&self.node, &mut self.workers);
+                    }
                 }
                 Effect::Client(call) => self.handle_call(now, call),
                 Effect::Page(id, page) => self.scans.answer(id, page, &mut self.workers),

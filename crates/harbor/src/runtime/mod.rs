@@ -45,4 +45,5 @@ pub use pulse::Pulse;
 pub(crate) use shared::Runtime;
 pub(crate) use submission::{Outcome, Submission};
 pub(crate) use threads::start;
+pub use watchers::Duties;
 pub use workers::MAX_KEPT_THREADS;
