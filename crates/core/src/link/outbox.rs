@@ -206,6 +206,11 @@ impl Outbox {
             self.used.push(to);
         }
         link.due = link.due.min(paced_by.map_or(Time(0), |timing| self.pace.due(&message, timing, link)));
+        link.must_wake |= match message {
+            Message::Log(_) => false,
+            Message::Hub(_) => paced_by.is_none(),
+            _ => true,
+        };
         link.messages.push(message, self.packet_bytes);
         link.count += 1;
         self.first_due = if link.messages.has_backlog() { Time(0) } else { self.first_due.min(link.due) };
@@ -353,7 +358,8 @@ impl Outbox {
                 if has_backlog {
                     work += link.messages.refill(self.packet_bytes);
                 }
-                let messages = link.messages.take();
+                let mut messages = link.messages.take();
+                messages.can_wait = !std::mem::take(&mut link.must_wake) && !has_backlog;
                 let bytes = messages.len() + HEADER_BYTES;
                 counters.packets_sent += 1;
                 counters.messages_sent += std::mem::take(&mut link.count);

@@ -27,6 +27,8 @@ pub(super) struct Outgoing {
     pub count: u64,
     /// When its most urgent message must leave.
     pub due: Time,
+    /// It has a message for which a hub that is listening must be woken.
+    pub must_wake: bool,
     pub used: bool,
     pub sent: u64,
     pub last_sent: Time,

@@ -43,6 +43,11 @@ impl Node {
         }
     }
 
+    /// When a busy hub will next read its packets, though none wakes it. It is long past on any other node.
+    pub fn planned_look(&self) -> Time {
+        self.client.cx.in_drivers_time(self.client.cx.outbox.pace.planned_look)
+    }
+
     pub fn is_leader(&self) -> bool {
         self.views.is_leader()
     }

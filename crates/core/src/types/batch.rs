@@ -17,6 +17,8 @@ pub struct Batch {
     range: Range<usize>,
     /// Whether a hot object's next step waits for it: it has a handoff, or orders one. Only the sender knows.
     pub(crate) is_awaited: bool,
+    /// Whether a busy hub may leave it unread until its next look, even while it listens. Only the sender knows.
+    pub can_wait: bool,
 }
 
 pub(crate) struct Reader<'a> {
@@ -27,7 +29,7 @@ pub(crate) struct Reader<'a> {
 
 impl Batch {
     pub fn new(buffer: Arc<Vec<u8>>, range: Range<usize>) -> Batch {
-        Batch { buffer: Some(buffer), range, is_awaited: false }
+        Batch { buffer: Some(buffer), range, is_awaited: false, can_wait: false }
     }
 
     pub(crate) fn read(&self) -> Reader<'_> {

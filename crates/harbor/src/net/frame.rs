@@ -30,27 +30,36 @@ pub(crate) fn encode(out: &mut Vec<u8>, value: &impl Serialize, limit: usize) ->
 
 /// Fills in the header at the start of `head`. The payload is the rest of that, and then `tail`.
 pub(crate) fn seal(head: &mut [u8], tail: &[u8], limit: usize) -> Result<(), BadFrame> {
-    let (header, head) = head.split_at_mut(HEADER);
-    let length = head.len() + tail.len();
-    check_length(length, limit)?;
-    header[..4].copy_from_slice(&(length as u32).to_le_bytes());
-    header[4..].copy_from_slice(&checksum(head, tail));
-    Ok(())
+    set_length(head, tail, limit).map(|()| set_checksum(head, tail))
 }
 
-pub(super) fn check_length(payload: usize, limit: usize) -> Result<(), BadFrame> {
+pub(super) fn set_length(head: &mut [u8], tail: &[u8], limit: usize) -> Result<(), BadFrame> {
+    let length = head.len() - HEADER + tail.len();
+    check_length(length, limit).map(|()| head[..4].copy_from_slice(&(length as u32).to_le_bytes()))
+}
+
+pub(super) fn set_checksum(head: &mut [u8], tail: &[u8]) {
+    let (header, head) = head.split_at_mut(HEADER);
+    header[4..].copy_from_slice(&checksum(head, tail));
+}
+
+fn check_length(payload: usize, limit: usize) -> Result<(), BadFrame> {
     if payload > limit { Err(BadFrame::TooLong(payload)) } else { Ok(()) }
 }
 
 /// The payload of the first frame, if it is all there. The frame is `HEADER` bytes longer.
 pub(crate) fn decode(bytes: &[u8], limit: usize) -> Result<Option<&[u8]>, BadFrame> {
-    let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
-    let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize;
-    check_length(length, limit)?;
-    match rest.get(..length) {
-        Some(payload) if checksum(payload, &[]) != header[4..] => Err(BadFrame::Checksum),
+    match decode_unchecked(bytes, limit)? {
+        Some(payload) if checksum(payload, &[]) != bytes[4..HEADER] => Err(BadFrame::Checksum),
         payload => Ok(payload),
     }
+}
+
+/// The same for a frame that need have no checksum.
+pub(super) fn decode_unchecked(bytes: &[u8], limit: usize) -> Result<Option<&[u8]>, BadFrame> {
+    let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
+    let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize;
+    check_length(length, limit).map(|()| rest.get(..length))
 }
 
 /// Seeded from the length, so that it covers that too, and a run of zeros is no frame.

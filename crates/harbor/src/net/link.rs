@@ -120,13 +120,13 @@ impl PacketFrame {
         let mut head = Vec::with_capacity(USUAL_HEAD);
         head.extend_from_slice(&[0; frame::HEADER]);
         wire::append(&mut head, &(sent_at, &packet));
-        frame::check_length(head.len() - frame::HEADER + messages.len(), MAX_FRAME)?;
+        frame::set_length(&mut head, &messages, MAX_FRAME)?;
         Ok(PacketFrame { head: head[..].into(), messages, is_sealed: false })
     }
 
     pub fn seal(&mut self) {
         if !std::mem::replace(&mut self.is_sealed, true) {
-            frame::seal(&mut self.head, &self.messages, MAX_FRAME).expect("its length has been checked");
+            frame::set_checksum(&mut self.head, &self.messages);
         }
     }
 
@@ -178,14 +178,24 @@ impl Outbox {
         self.unwritten > self.held
     }
 
+    /// Whether a hub may leave all that is here until its next look.
+    pub fn can_wait(&self) -> bool {
+        self.frames.iter().all(|frame| frame.messages.can_wait)
+    }
+
     /// What may leave, or as much of it as one write takes.
     pub fn ready(&mut self) -> SmallVec<[IoSlice<'_>; 4]> {
+        self.frames.iter_mut().take(FRAMES_AT_ONCE).for_each(PacketFrame::seal);
+        self.pieces()
+    }
+
+    /// The same, but the frames may lack their checksums.
+    pub fn pieces(&self) -> SmallVec<[IoSlice<'_>; 4]> {
         let (mut slices, mut skip, mut left) = (SmallVec::new(), self.written, self.unwritten - self.held);
-        for frame in self.frames.iter_mut().take(FRAMES_AT_ONCE) {
+        for frame in self.frames.iter().take(FRAMES_AT_ONCE) {
             if left == 0 {
                 break;
             }
-            frame.seal();
             for piece in [&frame.head[..], &frame.messages] {
                 if skip < piece.len() {
                     slices.push(IoSlice::new(&piece[skip..]));

@@ -5,7 +5,9 @@
 //!
 //! The sender offers a pipe by an empty frame, with which it passes a ring and a bell. It uses the ring once the receiver has
 //! come to it, and rings the bell after each record. Whatever finds no room goes by the socket, which also shows the end of
-//! either process, as ever. So nobody waits for a pipe.
+//! either process, as ever. So nobody waits for a pipe. Its frames have no checksums, since they never leave memory.
+//!
+//! A busy hub has a [`Lookout`] read its pipes whenever it wakes. Meanwhile nobody rings for what can wait until its next look.
 //!
 //! Invariant: frames are handled in the order in which they were sent. A record is tagged with the bytes that had gone by the
 //! socket since the offer. The receiver takes the records with its present count before each frame from the socket, and
@@ -14,7 +16,7 @@
 use super::frame;
 use super::link::{Outbox, Token};
 use super::socket::PlainWriter;
-use crate::os::{EACH_SIGNAL, Epoll, EventFd, RingReader, RingWriter};
+use crate::os::{EACH_SIGNAL, Epoll, EventFd, RingReader, RingWatch, RingWriter};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -34,6 +36,44 @@ pub(super) struct PipeReader {
     pub by_socket: u64,
 }
 
+/// Invariant: once it has ended a promise to look, its next look finds all for which no bell has rung.
+#[derive(Default)]
+pub(super) struct Lookout {
+    rings: Vec<(Token, RingWatch)>,
+    has_promised: bool,
+    must_look: bool,
+}
+
+impl Lookout {
+    pub fn add(&mut self, token: Token, pipe: &PipeReader) {
+        let watch = pipe.ring.watch();
+        watch.set_looks(self.has_promised);
+        self.rings.retain(|(_, watch)| watch.has_reader());
+        self.rings.push((token, watch));
+    }
+
+    /// Says whether a look will come soon. Returns false if it is too late for that, and one must come first.
+    pub fn promise(&mut self, looks_soon: bool) -> bool {
+        if std::mem::replace(&mut self.has_promised, looks_soon) != looks_soon {
+            self.rings.iter().for_each(|(_, watch)| watch.set_looks(looks_soon));
+        }
+        self.must_look |= looks_soon;
+        looks_soon || !self.must_look
+    }
+
+    /// Rings the bells of the pipes that have something new.
+    pub fn look(&mut self, mut ring: impl FnMut(Token)) {
+        if std::mem::replace(&mut self.must_look, self.has_promised) {
+            self.rings.retain_mut(|(token, watch)| {
+                if watch.has_news() {
+                    ring(*token | BELL);
+                }
+                watch.has_reader()
+            });
+        }
+    }
+}
+
 impl PipeWriter {
     /// Call it between two frames.
     pub fn offer(socket: &PlainWriter) -> io::Result<PipeWriter> {
@@ -47,8 +87,10 @@ impl PipeWriter {
     /// Takes the frames that may leave, if they are whole, and all have room. Returns their length.
     pub fn write(&mut self, outbox: &mut Outbox) -> Option<usize> {
         let taken =
-            outbox.is_between_frames().then(|| self.ring.write(self.by_socket, &outbox.ready()))??;
-        self.bell.signal();
+            outbox.is_between_frames().then(|| self.ring.write(self.by_socket, &outbox.pieces()))??;
+        if !(outbox.can_wait() && self.ring.is_watched()) {
+            self.bell.signal();
+        }
         Some(taken)
     }
 }

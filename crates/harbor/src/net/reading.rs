@@ -22,8 +22,15 @@ impl Net {
         }
     }
 
-    /// Call it before a round of events, so that their pipes are fetched side by side.
-    pub fn expect(&self, events: &Events) {
+    /// Call it before each wait. If that will be short, peers need not ring for what can wait until then. Returns false if
+    /// there must be no wait, since some may not have rung.
+    pub fn promise_to_look(&mut self, is_soon: bool) -> bool {
+        self.lookout.promise(is_soon)
+    }
+
+    /// Call it before a round of events. It adds the pipes whose bells have not rung, and fetches all side by side.
+    pub fn expect(&mut self, events: &mut Events) {
+        self.lookout.look(|bell| events.add(bell));
         let rung = events.iter().filter(|(token, _)| token & BELL != 0);
         let pipes = rung.filter_map(|(token, _)| self.connections.get(&(token ^ BELL))?.pipe.as_ref());
         pipes.for_each(PipeReader::prefetch);
@@ -44,7 +51,7 @@ impl Net {
         pipe.read(frames)?;
         let (frames, mut used) = (self.piped.clone(), 0);
         while used < frames.len() {
-            let payload = frame::decode(&frames[used..], MAX_FRAME)?;
+            let payload = frame::decode_unchecked(&frames[used..], MAX_FRAME)?;
             let length =
                 payload.ok_or_else(|| Hangup::Because("a frame in its pipe is not whole".into()))?.len();
             used += frame::HEADER + length;
@@ -61,6 +68,7 @@ impl Net {
             && let Passed::Files(files) = std::mem::replace(&mut connection.socket.passed, Passed::Unwanted)
         {
             connection.pipe = PipeReader::accept(files, &self.epoll, token).ok();
+            connection.pipe.iter().for_each(|pipe| self.lookout.add(token, pipe));
         }
     }
 

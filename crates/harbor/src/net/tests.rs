@@ -99,6 +99,7 @@ impl End {
         let mut events = Events::with_capacity(16);
         self.epoll.wait(&mut events, Some(timeout));
         let now = self.clock.now();
+        self.net.expect(&mut events);
         events.iter().for_each(|(token, readiness)| self.net.ready(now, token, readiness));
         self.resolved.try_iter().for_each(|answer| self.net.resolved(now, answer));
         self.net.flush(now);
@@ -330,6 +331,72 @@ fn short_packets_between_neighbours_take_no_socket_and_keep_their_place_among_lo
     }
     run_until(&mut a, &mut b, |_, b| b.heard.len() as u64 >= sent);
     assert!(b.heard.iter().copied().eq((0..sent).map(Some)) && bytes_by_socket(&b) > before);
+}
+
+impl End {
+    fn send_what_can_wait(&mut self, number: u64) {
+        let mut packet = packet(number);
+        packet.batch_mut().unwrap().can_wait = true;
+        self.net.send(self.clock.now(), self.peer(), packet, |_| None);
+        self.net.flush(self.clock.now());
+    }
+
+    /// Takes the events, and serves none.
+    fn hears_bell(&self) -> bool {
+        let mut events = Events::with_capacity(16);
+        self.epoll.wait(&mut events, Some(Duration::ZERO));
+        events.iter().any(|(token, _)| token & pipe::BELL != 0)
+    }
+}
+
+#[test]
+fn no_bell_rings_for_what_can_wait_while_the_reader_promises_to_look() {
+    let (mut a, mut b, sent) = piped_pair();
+    assert!(b.net.promise_to_look(true));
+    a.send_what_can_wait(sent);
+    assert!(!b.hears_bell());
+    b.step();
+    assert_eq!(b.heard.last(), Some(&Some(sent)));
+
+    a.send(sent + 1);
+    assert!(b.hears_bell());
+    a.send_what_can_wait(sent + 2);
+    assert!(!b.net.promise_to_look(false) && !b.net.promise_to_look(false), "it must look first");
+    b.step();
+    assert_eq!(b.heard.last(), Some(&Some(sent + 2)));
+
+    assert!(b.net.promise_to_look(false));
+    a.send_what_can_wait(sent + 3);
+    assert!(b.hears_bell());
+}
+
+#[test]
+fn a_reader_that_ends_its_promise_and_sleeps_misses_no_packet() {
+    const LONG: Duration = Duration::from_secs(30);
+    let (mut a, mut b, sent) = piped_pair();
+    let (wanted, end) = (std::sync::atomic::AtomicU64::new(0), sent + 3000);
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            for number in sent..end {
+                while wanted.load(Ordering::SeqCst) <= number {
+                    std::thread::yield_now();
+                }
+                a.send_what_can_wait(number);
+            }
+        });
+        let _release = scopeguard::guard((), |()| wanted.store(end, Ordering::SeqCst));
+        for count in sent + 1..=end {
+            let began = Instant::now();
+            b.net.promise_to_look(true);
+            wanted.store(count, Ordering::SeqCst);
+            (0..fastrand::u32(..200)).for_each(|_| std::hint::spin_loop());
+            while (b.heard.len() as u64) < count {
+                let timeout = if b.net.promise_to_look(false) { LONG } else { Duration::ZERO };
+                b.step_within(timeout);
+            }
+            assert!(began.elapsed() < LONG, "it slept through packet {count}");
+        }
+    });
 }
 
 #[test]

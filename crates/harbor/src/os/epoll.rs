@@ -82,6 +82,11 @@ impl Events {
         Events(Vec::with_capacity(capacity))
     }
 
+    /// As if that source were readable.
+    pub fn add(&mut self, token: u64) {
+        self.0.push(Event { flags: READABLE, data: EventData::new_u64(token) });
+    }
+
     /// Tokens, and what their sources are ready for.
     pub fn iter(&self) -> impl Iterator<Item = (u64, Readiness)> {
         self.0.iter().map(|&Event { data, flags, .. }| (data.u64(), flags))

@@ -38,7 +38,7 @@ pub(crate) use pool::BlockingPool;
 pub(crate) use private_file::{is_file_or_draft, open_in, write_private, write_private_in};
 pub use queued_stderr::QueuedStderr;
 pub(crate) use resolver::Resolver;
-pub(crate) use ring::{RingReader, RingWriter};
+pub(crate) use ring::{RingReader, RingWatch, RingWriter};
 pub use standard_streams::fill_standard_streams;
 pub(crate) use syncs::{Syncs, may_be_on_ext4, sync_all, touch};
 pub(crate) use system_calls::{count_system_call, system_calls};

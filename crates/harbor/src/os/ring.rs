@@ -1,19 +1,26 @@
 //! A ring of records in memory that two processes share. One writes, and the other reads.
 //!
+//! A reader may say that it *looks* by itself, and the writer then need not tell it of a record.
+//!
+//! Invariant: a record of which the writer has not told is found by any look after the reader has taken that back.
+//!
 //! Neither trusts what it finds there: a wrong number is an error, and never an access out of bounds.
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, fstat, memfd_create};
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
 const BYTES: usize = 32 << 10;
 /// Where the two counts of bytes lie, each in a cache line of its own, and where the records begin.
 const WRITTEN: usize = 0;
 const READ: usize = 128;
 const RECORDS: usize = 256;
+/// Not zero while the reader looks. It seldom changes, so it shares the writer's line.
+const LOOKS: usize = WRITTEN + size_of::<u64>();
 const ROOM: u64 = (BYTES - RECORDS) as u64;
 /// Both counts begin at this. The reader's is zero until it has come, which leaves no room.
 const START: u64 = ROOM;
@@ -31,8 +38,14 @@ pub(crate) struct RingWriter {
 }
 
 pub(crate) struct RingReader {
-    memory: Memory,
+    memory: Arc<Memory>,
     read: u64,
+}
+
+/// For a reader that looks at many rings.
+pub(crate) struct RingWatch {
+    memory: Arc<Memory>,
+    seen: u64,
 }
 
 impl Memory {
@@ -45,7 +58,7 @@ impl Memory {
     }
 
     fn count(&self, offset: usize) -> &AtomicU64 {
-        // SAFETY: both offsets are aligned and within the mapping, and are used only as atomics.
+        // SAFETY: all offsets are aligned and within the mapping, and are used only as atomics.
         unsafe { AtomicU64::from_ptr(self.0.as_mut_ptr().add(offset).cast()) }
     }
 
@@ -103,8 +116,29 @@ impl RingWriter {
             self.memory.copy_in(self.written, piece);
             self.written += piece.len() as u64;
         }
-        self.memory.count(WRITTEN).store(end, Release);
+        self.memory.count(WRITTEN).store(end, SeqCst);
         Some(length)
+    }
+
+    /// Whether the reader will find the last record without being told.
+    pub fn is_watched(&self) -> bool {
+        self.memory.count(LOOKS).load(SeqCst) != 0
+    }
+}
+
+impl RingWatch {
+    pub fn set_looks(&self, looks: bool) {
+        self.memory.count(LOOKS).store(looks.into(), SeqCst);
+    }
+
+    /// Whether anything has been written since the last call.
+    pub fn has_news(&mut self) -> bool {
+        let written = self.memory.count(WRITTEN).load(SeqCst);
+        std::mem::replace(&mut self.seen, written) != written
+    }
+
+    pub fn has_reader(&self) -> bool {
+        Arc::strong_count(&self.memory) > 1
     }
 }
 
@@ -112,7 +146,11 @@ impl RingReader {
     pub fn new(file: &OwnedFd) -> io::Result<RingReader> {
         let memory = Memory::map(file)?;
         memory.count(READ).store(START, Release);
-        Ok(RingReader { memory, read: START })
+        Ok(RingReader { memory: Arc::new(memory), read: START })
+    }
+
+    pub fn watch(&self) -> RingWatch {
+        RingWatch { memory: self.memory.clone(), seen: self.read }
     }
 
     /// Starts to fetch both counts, and what a short record would take. They are on two pages, and in another core's cache.

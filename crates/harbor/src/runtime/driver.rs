@@ -211,8 +211,8 @@ impl Driver {
         self.runs.is_empty() && !self.workers.has_job()
     }
 
-    pub(super) fn handle_events(&mut self, now: Time, events: &Events) {
-        self.resources.iter().for_each(|resources| resources.net.expect(events));
+    pub(super) fn handle_events(&mut self, now: Time, events: &mut Events) {
+        self.resources.iter_mut().for_each(|resources| resources.net.expect(events));
         for (token, readiness) in events.iter() {
             let Ok(resources) = &mut self.resources else { return };
             match token {
@@ -420,6 +420,14 @@ impl Driver {
     pub(super) fn earliest_next_wait(&self, last_wait: Time) -> Time {
         let gathers = self.holds_role() && !self.workers.has_job() && self.clock.now() < self.poll_at;
         if gathers { self.node.next_look(last_wait) } else { Time(0) }
+    }
+
+    /// Tells peers whether to ring, for a wait that ends at `deadline`. Returns false if there must be no wait.
+    pub(super) fn may_wait(&mut self, now: Time, deadline: Time) -> bool {
+        let Ok(Resources { net, .. }) = &mut self.resources else { return now < deadline };
+        let look = self.node.as_member().filter(|_| net.holds_role).map(Node::planned_look);
+        let is_soon = look.is_some_and(|look| look != Time(0) && deadline <= look.max(now));
+        net.promise_to_look(is_soon) && now < deadline
     }
 
     /// When the poller must next be awake.
