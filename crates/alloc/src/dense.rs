@@ -57,6 +57,10 @@ pub fn prefer_dense_page(is_preferred: bool) {
 pub(crate) struct DensePage;
 
 impl DensePage {
+    pub fn prefetch() {
+        prefetch_index::prefetch_index(std::slice::from_ref(&PAGE), 0);
+    }
+
     pub fn contains(block: *mut u8) -> bool {
         block.addr().wrapping_sub(PAGE.start.load(Relaxed)) < BYTES
     }

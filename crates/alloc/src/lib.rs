@@ -30,6 +30,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 /// Small sizes are rounded up to a multiple of this, and aligned to it.
 const STEP: usize = 16;
 const CLASSES: usize = 64;
+/// A transaction takes no larger blocks.
+const USUAL_CLASSES: usize = 40;
 /// A stack is full at this many bytes. So a thread holds back about 4 MB at the very most.
 const STACK_BYTES: usize = 64 << 10;
 /// The bytes of a cache line, and how many of a block are fetched ahead.
@@ -112,6 +114,18 @@ unsafe impl GlobalAlloc for Allocator {
             }
         }
     }
+}
+
+/// Starts to fetch the blocks that this thread will be given next, for one that has slept.
+pub fn prefetch_free_blocks() {
+    DensePage::prefetch();
+    _ = STACKS.try_with(|stacks| {
+        for stack in &stacks.classes[..USUAL_CLASSES] {
+            let top = stack.top.get().unwrap_or(NonNull::from(stack).cast());
+            // SAFETY: an empty array may lie at any address.
+            prefetch_index::prefetch_index(unsafe { top.cast::<[u8; 0]>().as_ref() }, 0);
+        }
+    });
 }
 
 #[derive(Clone, Copy, PartialEq)]

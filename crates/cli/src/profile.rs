@@ -25,6 +25,7 @@ pub enum MemoryProfile {
 pub fn follow_roles(harbor: &Harbor) {
     let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
     let cores = Cores::allowed();
+    harbor.internal().prefetch_with(harbor_alloc::prefetch_free_blocks);
     let followed = Mutex::new((0, cores.undivided()));
     harbor.internal().watch_views(move |view, duties| {
         // A call that is slow may be overtaken by the next.

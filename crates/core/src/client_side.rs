@@ -178,6 +178,23 @@ impl Client {
         self.cx.in_drivers_time(self.member.tick_by())
     }
 
+    pub fn hub(&self) -> Option<NodeId> {
+        self.member.hub()
+    }
+
+    pub fn note_usual(&self, lines: &mut crate::UsualLines) {
+        let Client { cx, member, links } = self;
+        lines.add(&cx.now);
+        lines.add(&cx.outbox);
+        lines.add(&cx.effects);
+        lines.add(&cx.counters.messages_sent);
+        lines.add(&cx.settings.timing);
+        lines.add(links);
+        lines.add(member);
+        lines.add_buffer(&cx.effects, 2);
+        self.hub().into_iter().for_each(|hub| cx.outbox.peers.note_usual(hub, lines));
+    }
+
     /// For each of its open transactions, the size of the values that it holds.
     pub fn held_values(&self) -> impl Iterator<Item = usize> {
         self.member.held_values()

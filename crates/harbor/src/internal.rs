@@ -288,6 +288,11 @@ impl Internal<'_> {
             driver.watchers.add(watcher.clone(), &driver.node, &mut driver.workers);
         });
     }
+
+    /// Has a ticking member call `prefetch` whenever it wakes. Only the first call counts.
+    pub fn prefetch_with(self, prefetch: fn()) {
+        _ = self.0.runtime().programs_prefetch.set(prefetch);
+    }
 }
 
 /// For the benchmark, and for tests.

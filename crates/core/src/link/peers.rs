@@ -60,6 +60,13 @@ impl Peers {
         self.get(peer).into_iter().for_each(|peer| peer.outgoing.messages.prefetch_room(bytes, burst));
     }
 
+    pub fn note_usual(&self, peer: NodeId, lines: &mut crate::UsualLines) {
+        if let Some(peer) = self.get(peer) {
+            lines.add(peer);
+            peer.outgoing.messages.note_usual(lines);
+        }
+    }
+
     pub(super) fn enter_view(&mut self) {
         for peer in self.0.values_mut() {
             (peer.outgoing, peer.incoming) = Default::default();

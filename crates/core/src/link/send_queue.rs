@@ -53,6 +53,13 @@ impl SendQueue {
         self.behind_bytes
     }
 
+    pub fn note_usual(&self, lines: &mut crate::UsualLines) {
+        if let Some(last) = self.last.as_deref() {
+            lines.add(last);
+            lines.add_buffer(last, 768);
+        }
+    }
+
     /// Where a message of so many bytes will be written.
     pub fn prefetch_room(&self, bytes: usize, burst: &mut Burst) {
         let last = self.last.as_deref().filter(|_| self.next.capacity() == 0);

@@ -378,6 +378,10 @@ impl LocalMember {
         self.places.is_open && self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
     }
 
+    pub fn hub(&self) -> Option<NodeId> {
+        self.session.hub()
+    }
+
     pub fn tick_by(&self) -> Time {
         self.tick_by
     }

@@ -48,6 +48,15 @@ impl Node {
         self.client.cx.in_drivers_time(self.client.cx.outbox.pace.planned_look)
     }
 
+    /// Beside its client's.
+    pub fn note_usual(&self, lines: &mut crate::UsualLines) {
+        lines.add(&self.roles);
+        lines.add(&self.lull);
+        lines.add(&self.ahead);
+        lines.add(&self.view);
+        self.view.iter().for_each(|view| lines.add(&view.id));
+    }
+
     pub fn is_leader(&self) -> bool {
         self.views.is_leader()
     }

@@ -2,10 +2,14 @@
 //!
 //! Every method that is named `prefetch` ends here. `journal/cache-misses.md` has the measurements.
 
+use std::ops::Range;
+
 /// For how many messages at a time a role holder prefetches.
 pub(crate) const READ_AHEAD: usize = 24;
 const LINE: usize = 64;
 const BURST: usize = 96;
+/// A member has about 250.
+const MOST_USUAL_LINES: usize = 384;
 
 /// One pass over those messages. Each prefetches what can be found only by way of what the one before has fetched.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +63,50 @@ impl Drop for Burst {
     }
 }
 
+/// The cache lines that a member touches at every wake-up. Each part notes its own in a method named `note_usual`.
+///
+/// They are gone from the cache by then, and many can be found only by way of another. Fetched from a list, they all come at
+/// once. An address that is out of date only gains nothing. `journal/usual-lines.md` has the measurements.
+pub struct UsualLines {
+    len: usize,
+    addresses: [usize; MOST_USUAL_LINES],
+}
+
+impl Default for UsualLines {
+    fn default() -> UsualLines {
+        UsualLines { len: 0, addresses: [0; MOST_USUAL_LINES] }
+    }
+}
+
+impl UsualLines {
+    pub fn add<T: ?Sized>(&mut self, item: &T) {
+        self.add_bytes(item, size_of_val(item));
+    }
+
+    pub fn add_bytes<T: ?Sized>(&mut self, start: *const T, bytes: usize) {
+        self.add_range(start.addr()..start.addr().saturating_add(bytes));
+    }
+
+    /// Where it keeps its first items, as far as it has room for so many.
+    pub fn add_buffer<T>(&mut self, buffer: &Vec<T>, items: usize) {
+        self.add_bytes(buffer.as_ptr(), buffer.capacity().min(items) * size_of::<T>());
+    }
+
+    #[inline(never)]
+    pub fn add_range(&mut self, range: Range<usize>) {
+        let lines = (range.start - range.start % LINE..range.end).step_by(LINE).filter(|_| !range.is_empty());
+        for (place, address) in self.addresses[self.len..].iter_mut().zip(lines) {
+            *place = address;
+            self.len += 1;
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.addresses[..self.len].iter().for_each(|&address| line(address));
+    }
+}
+
 #[inline]
 fn line(address: usize) {
     let base: &[u8] = &[];
@@ -82,4 +130,20 @@ pub(crate) fn item<T>(item: &T) {
 pub fn whole<T: ?Sized>(item: &T) {
     let start = std::ptr::from_ref(item).addr();
     (0..=size_of_val(item).div_ceil(LINE)).for_each(|number| line(start + number * LINE));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn usual_lines_cover_each_range_until_the_list_is_full() {
+        let mut lines = UsualLines::default();
+        lines.add_buffer(&Vec::<u64>::new(), 4);
+        lines.add_range(6400 + 63..6400 + 129);
+        assert_eq!(lines.addresses[..lines.len], [6400, 6464, 6528]);
+        lines.add_bytes(&0u8, usize::MAX);
+        assert_eq!(lines.len, MOST_USUAL_LINES);
+        lines.prefetch();
+    }
 }

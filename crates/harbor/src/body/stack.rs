@@ -45,6 +45,14 @@ impl Stack {
         _ = unsafe { madvise(bottom as *mut _, BYTES, Advice::LinuxNoHugepage) };
         Ok(Stack { memory, _mappings })
     }
+
+    /// Where a run begins, and a line of the next page.
+    pub(crate) fn note_usual(&self, lines: &mut harbor_core::UsualLines) {
+        let base = stack::Stack::base(self).get();
+        lines.add(self);
+        lines.add_range(base - 1024..base);
+        lines.add_range(base - 4160..base - 4096);
+    }
 }
 
 /// Runs `work` on a stack as large as a run's, which the reading of a value counts on. A caller's own may be small.

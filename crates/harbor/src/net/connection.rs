@@ -41,6 +41,12 @@ impl Connection {
         self.outlet.as_ref().filter(|_| !self.blocked)?.lend(outbox)
     }
 
+    pub fn note_usual(&self, lines: &mut harbor_core::UsualLines) {
+        lines.add(self);
+        self.pipe.iter().for_each(|pipe| pipe.note_usual(lines));
+        self.outlet.iter().for_each(|outlet| outlet.note_usual(lines));
+    }
+
     /// Once the other end has said hello.
     pub fn greeted_link(&self) -> Option<LinkId> {
         self.link.filter(|_| self.greeted)

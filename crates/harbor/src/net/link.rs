@@ -183,6 +183,11 @@ impl Outbox {
         self.frames.iter().all(|frame| frame.messages.can_wait)
     }
 
+    pub fn note_usual(&self, lines: &mut harbor_core::UsualLines) {
+        let bytes = size_of::<PacketFrame>() * self.frames.capacity().min(4);
+        lines.add_bytes(self.frames.as_slices().1, bytes);
+    }
+
     /// What may leave, or as much of it as one write takes.
     pub fn ready(&mut self) -> SmallVec<[IoSlice<'_>; 4]> {
         self.frames.iter_mut().take(FRAMES_AT_ONCE).for_each(PacketFrame::seal);

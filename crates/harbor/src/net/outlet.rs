@@ -39,6 +39,11 @@ impl Outlet {
         Outlet(Arc::new(Mutex::new(Shared { ways: Some(ways), lent: Outbox::default(), error: None })))
     }
 
+    pub fn note_usual(&self, lines: &mut harbor_core::UsualLines) {
+        lines.add(&*self.0);
+        self.0.lock().ways.iter().flat_map(|ways| &ways.pipe).for_each(|pipe| pipe.note_usual(lines));
+    }
+
     /// Lends what may leave, unless anything of the last loan is left.
     pub fn lend(&self, outbox: &mut Outbox) -> Option<Loan> {
         let mut shared = self.0.lock();

@@ -17,6 +17,7 @@ use super::frame;
 use super::link::{Outbox, Token};
 use super::socket::PlainWriter;
 use crate::os::{EACH_SIGNAL, Epoll, EventFd, RingReader, RingWatch, RingWriter};
+use harbor_core::UsualLines;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -93,6 +94,10 @@ impl PipeWriter {
         }
         Some(taken)
     }
+
+    pub fn note_usual(&self, lines: &mut UsualLines) {
+        self.ring.note_usual(lines);
+    }
 }
 
 impl PipeReader {
@@ -104,6 +109,10 @@ impl PipeReader {
 
     pub fn prefetch(&self) {
         self.ring.prefetch();
+    }
+
+    pub fn note_usual(&self, lines: &mut UsualLines) {
+        self.ring.note_usual(lines);
     }
 
     /// Appends the frames that come before the socket's next.

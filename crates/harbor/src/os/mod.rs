@@ -41,7 +41,7 @@ pub(crate) use resolver::Resolver;
 pub(crate) use ring::{RingReader, RingWatch, RingWriter};
 pub use standard_streams::fill_standard_streams;
 pub(crate) use syncs::{Syncs, may_be_on_ext4, sync_all, touch};
-pub(crate) use system_calls::{count_system_call, system_calls};
+pub(crate) use system_calls::{count_system_call, note_count_of_system_calls, system_calls};
 pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};
 pub(crate) use withheld::{WithheldFile, withhold_socket};

@@ -6,6 +6,7 @@
 //!
 //! Neither trusts what it finds there: a wrong number is an error, and never an access out of bounds.
 
+use harbor_core::UsualLines;
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, fstat, memfd_create};
 use std::io::{self, ErrorKind, IoSlice};
@@ -124,6 +125,10 @@ impl RingWriter {
     pub fn is_watched(&self) -> bool {
         self.memory.count(LOOKS).load(SeqCst) != 0
     }
+
+    pub fn note_usual(&self, lines: &mut UsualLines) {
+        lines.add(self.memory.count(WRITTEN));
+    }
 }
 
 impl RingWatch {
@@ -151,6 +156,11 @@ impl RingReader {
 
     pub fn watch(&self) -> RingWatch {
         RingWatch { memory: self.memory.clone(), seen: self.read }
+    }
+
+    pub fn note_usual(&self, lines: &mut UsualLines) {
+        lines.add(&*self.memory);
+        lines.add(self.memory.count(WRITTEN));
     }
 
     /// Starts to fetch both counts, and what a short record would take. They are on two pages, and in another core's cache.

@@ -10,6 +10,10 @@ pub(crate) fn count_system_call() {
     COUNT.fetch_add(1, Relaxed);
 }
 
+pub(crate) fn note_count_of_system_calls(lines: &mut harbor_core::UsualLines) {
+    lines.add(&COUNT);
+}
+
 /// Of the whole process.
 pub(crate) fn system_calls() -> u64 {
     COUNT.load(Relaxed)

@@ -45,7 +45,7 @@ pub(crate) struct Driver {
     /// What the data directory says of itself.
     pub(super) disk_format: Format,
     pub(super) clock: Clock,
-    pulse: Arc<Pulse>,
+    pub(super) pulse: Arc<Pulse>,
     pub(super) alarm: Alarm,
     pub(super) turn_deadline: Duration,
     pub(super) inbox: Arc<Inbox>,
@@ -66,8 +66,8 @@ pub(crate) struct Driver {
     path_checked_at: Time,
     pacer: Pacer,
     cpu_load: CpuLoad,
-    effects: Vec<Effect>,
-    inputs: Vec<Input>,
+    pub(super) effects: Vec<Effect>,
+    pub(super) inputs: Vec<Input>,
 }
 
 /// What a running node holds, and a stopped one has let go of.

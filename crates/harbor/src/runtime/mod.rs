@@ -30,6 +30,7 @@ mod threads;
 mod timers;
 mod transactions;
 mod waiting;
+mod warming;
 mod watchdog;
 mod watchers;
 mod workers;

@@ -16,7 +16,7 @@ use harbor_core::inspect::Status;
 use harbor_core::settings::Timing;
 use harbor_core::views::{Command, View};
 use harbor_core::{NodeId, Settings, Time};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 pub(crate) struct Runtime {
     pub id: NodeId,
@@ -35,6 +35,8 @@ pub(crate) struct Runtime {
     pub directory: Weak<Directory>,
     pub epoll: Arc<Epoll>,
     pub(super) watchdog: Watchdog,
+    /// What else a ticking member calls as it wakes.
+    pub programs_prefetch: OnceLock<fn()>,
 }
 
 impl Runtime {
@@ -62,6 +64,7 @@ impl Runtime {
             driver: Mutex::new(driver),
             stopped: Condvar::default(),
             watchdog,
+            programs_prefetch: OnceLock::new(),
             roster: Roster::new(&config),
             config,
             inbox,

@@ -20,6 +20,10 @@ impl Timers {
         self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, callback)| callback)
     }
 
+    pub fn note_usual(&self, lines: &mut harbor_core::UsualLines) {
+        self.0.front().into_iter().for_each(|first| lines.add(first));
+    }
+
     pub fn next_due(&self) -> Time {
         self.0.front().map_or(Time::NEVER, |&(due, _)| due)
     }

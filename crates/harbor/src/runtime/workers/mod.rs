@@ -154,6 +154,12 @@ enum WorkerState {
 
 /// Queueing jobs.
 impl WorkerPool {
+    pub(super) fn note_usual(&self, lines: &mut harbor_core::UsualLines) {
+        self.poller.into_iter().for_each(|poller| lines.add(&self.slots[poller]));
+        lines.add_buffer(&self.awake, 1);
+        lines.add_bytes(self.calls.as_slices().1, size_of::<Callback>() * self.calls.capacity().min(8));
+    }
+
     pub fn call(&mut self, callback: Callback) {
         self.calls.push_back(callback);
     }
