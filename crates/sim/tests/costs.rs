@@ -39,7 +39,13 @@ fn main_job(change: impl FnOnce(&mut Setup)) -> Report {
 
 /// The names of the counts that exceed their bounds. Each bound is a tenth above what was counted, so lower it after a gain.
 fn excesses(report: &Report) -> Vec<&'static str> {
-    let bounds = [("syncs", 0.073), ("bytes_written", 4200.0), ("packets_sent", 1.88), ("wakeups", 1.07)];
+    let bounds = [
+        ("syncs", 0.073),
+        ("bytes_written", 4200.0),
+        ("packets_sent", 1.88),
+        ("wakeups", 1.07),
+        ("waking_packets", 1.14),
+    ];
     let exceeds = |&(name, bound): &(&str, f64)| {
         let each = report.counters[name] as f64 / report.streams["plan"].committed as f64;
         println!("{name}: {each:.3} for a commit, and {bound} at most");

@@ -360,6 +360,7 @@ impl Outbox {
                 }
                 let mut messages = link.messages.take();
                 messages.can_wait = !std::mem::take(&mut link.must_wake) && !has_backlog;
+                counters.waking_packets += u64::from(!messages.can_wait);
                 let bytes = messages.len() + HEADER_BYTES;
                 counters.packets_sent += 1;
                 counters.messages_sent += std::mem::take(&mut link.count);

@@ -29,7 +29,9 @@ pub struct Counters {
     /// Times that this hub sought to acknowledge reads without an epoch.
     pub roll_calls: u64,
     pub packets_sent: u64,
-    /// Messages inside those packets.
+    /// Those that could not wait for a hub's next look.
+    pub waking_packets: u64,
+    /// Messages inside all of them.
     pub messages_sent: u64,
     /// From other nodes, and from its own parts.
     pub messages_handled: u64,

@@ -251,6 +251,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.roll_calls += more.roll_calls;
     total.snapshot_bytes += more.snapshot_bytes;
     total.packets_sent += more.packets_sent;
+    total.waking_packets += more.waking_packets;
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;
     total.objects_handled += more.objects_handled;

@@ -237,6 +237,7 @@ pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u
         ("hosted_calls", counters.hosted_calls),
         ("snapshot_commits", counters.snapshot_commits),
         ("packets_sent", counters.packets_sent),
+        ("waking_packets", counters.waking_packets),
         ("messages_sent", counters.messages_sent),
         ("object_hops", counters.object_hops),
         ("rerouted", counters.rerouted),
