@@ -128,6 +128,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The member's path](member-path.md) | Slots, a shelf for finished runs, and polls that leave idle parts out |
 | [The short path](short-path.md) | Rare state behind one pointer, and busy code on few pages |
 | [One wake-up](one-wake-up.md) | A member's instructions and cache misses, counted by single steps |
+| [Usual lines](usual-lines.md) | What a member prefetches as it wakes; pipes without bells; and why cores of their own gain members nothing |
 | [Backlogs](backlogs.md) | A backlog costs its member no walk and no thread |
 | [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |

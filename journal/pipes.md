@@ -23,13 +23,13 @@ Nodes that have a machine each gain nothing. Between machines, only the packets 
 | A ring for everything, with waits for room | A pack of 180 KB would take many trips, or each link megabytes. And a second way to be blocked |
 | Markers that switch between ring and socket | They need room of their own in a full ring |
 | **Each record says how many bytes had gone by the socket** | Nobody waits, and either way can be taken at any frame |
-| No bell while the reader is awake or naps | It would save a member about 1 µs a packet. But a hub must then look at all its rings, and a mistake loses a wake-up. Not built |
+| No bell while the reader is awake or naps | It would save a member about 1 µs a packet. But a hub must then look at all its rings, and a mistake loses a wake-up. [Built later](usual-lines.md), for hubs |
 | **A bell for each record, to which `epoll` listens** | The loop's way of sleeping is unchanged |
 | A pipe for each connection, from its greeting | Members have dozens that carry a few handoffs. So it is offered at the 64th write |
 
 ## What it costs
 - 64 KiB and two descriptors for each such link, at both ends.
-- A little unsafe code, in one file. The reader copies a record out before it looks at it, and frames keep their checksums. The memory's size is sealed, so no peer can make an access fail.
+- A little unsafe code, in one file. The reader copies a record out before it looks at it, and frames kept their checksums [until later](usual-lines.md). The memory's size is sealed, so no peer can make an access fail.
 - The simulator does not run it. `net/tests.rs` mixes pipe and socket, both threads, full sockets and either end's death.
 
 ## Wrong guess

@@ -5,6 +5,7 @@
 //! event loop, which waits for events, feeds them to the node and carries out the effects. [`workers`] says which
 //! thread that is, and [`threads`] has the loop. User code never runs under the lock, and neither do the destructors
 //! of user values: both become [jobs](workers::Job). Most workers never take the lock, but are sent [`errands`].
+//! [`warming`] prefetches for a member that wakes.
 
 mod alarm;
 mod cancel;
