@@ -95,3 +95,33 @@ fn a_copy_counts_only_with_its_senders_key() {
         );
     }
 }
+
+#[test]
+fn no_copies_go_round_a_machine_that_stands_still() {
+    let mut story = port(Some(ms(25)), ms(4));
+    let (nodes, [hub, _], mut tickets) = (story.nodes(), link(&story, 0), Vec::new());
+    let mut load = |story: &mut Story, span: u32| {
+        for _ in 0..span {
+            let (node, name) = (nodes[tickets.len() * 7 % nodes.len()], tickets.len());
+            tickets.push(story.submit(node, txn().add(&format!("stack {name}"), 1)));
+            story.run_for(ms(1));
+        }
+    };
+    let others = Vec::from_iter(story.view().holders.keys().copied().filter(|&other| other != hub));
+    for stall in [25, 30, 60] {
+        load(&mut story, 100);
+        others.iter().for_each(|&other| story.hold(hub, other, Lane::Data));
+        story.pause(hub);
+        load(&mut story, stall);
+        story.resume(hub);
+        others.iter().for_each(|&other| story.release(hub, other));
+        // Now only what comes to it stands still.
+        load(&mut story, 100);
+        others.iter().for_each(|&other| story.hold(other, hub, Lane::Data));
+        load(&mut story, stall);
+        others.iter().for_each(|&other| story.release(other, hub));
+    }
+    load(&mut story, 100);
+    tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    assert_eq!(story.reached(Rare::PacketsRerouted), 0);
+}

@@ -76,7 +76,7 @@ fn share_held(scheduler: Scheduler, window: usize, rate: u32, pick: &str) -> f64
     let workload = Workload::parse(&file).unwrap();
     let setup = setup_for(&workload, 1).on(MachineModel::HARSH).with(|settings| {
         (settings.scheduler, settings.limits.window, settings.cell_size) = (scheduler, window, Some(4));
-        // They would take a stalled host for a stalled link.
+        // No link of these hosts stalls by itself.
         settings.timing.reroute_after = None;
     });
     let report = simulate(&workload, setup, &mut |_| {});

@@ -132,7 +132,11 @@ impl Links {
                 }
             }
             Body::Reroute { view, ref reroute } if view == current && reroute.to != cx.me => {
-                if reroute.from == from && self.reroute_timeout(cx, reroute.to).is_some() {
+                let timeout = self.reroute_timeout(cx, reroute.to).filter(|_| reroute.from == from)?;
+                let roles = self.view.as_ref()?;
+                let is_missed = |end| self.reroutes.has_missed(cx.now, timeout, roles, end);
+                let is_question = matches!(reroute.kind, RerouteKind::Ask { .. });
+                if !(is_question && (is_missed(from) || is_missed(reroute.to))) {
                     cx.outbox.send_aside(cx.now, reroute.to, packet, cx.effects);
                 }
             }
@@ -250,7 +254,7 @@ impl Links {
         let rerouting = self.view.as_ref().and_then(|view| Some((view, reroutes::timeout(cx, view)?)));
         let mut sent = Vec::new();
         let wake = cx.outbox.flush(cx.now, cx.settings, cx.counters, cx.effects, |to, number, messages| {
-            if rerouting.is_some_and(|(view, _)| view.holders.contains_key(&to)) {
+            if rerouting.is_some_and(|(view, _)| view.needs(to)) {
                 sent.push((to, number, messages.clone()));
             }
         });
@@ -298,7 +302,7 @@ impl Links {
     /// `None` unless the link to that peer may be rerouted.
     fn reroute_timeout(&self, cx: &LinkContext, peer: NodeId) -> Option<Duration> {
         let view = self.view.as_ref()?;
-        reroutes::timeout(cx, view).filter(|_| peer != cx.me && view.holders.contains_key(&peer))
+        reroutes::timeout(cx, view).filter(|_| peer != cx.me && view.needs(peer))
     }
 }
 

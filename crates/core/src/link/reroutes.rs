@@ -5,6 +5,9 @@
 //! by way of a third node, for copies of its packets, which come back the same way. `journal/stalled-links.md` has
 //! the measurements.
 //!
+//! A host that stalls is missed too, and copies would only add to its backlog. The third node tells the two apart: it
+//! passes the question on only if it has heard both ends all along.
+//!
 //! Invariant: a copy is opened only if it is the very packet that is expected next on its link, and the
 //! original is then dropped. So parts see what they would have seen anyway, only sooner, and any reroute may
 //! be lost.
@@ -38,6 +41,8 @@ pub(super) struct Reroutes {
 struct Pulse {
     last: Time,
     streak: u32,
+    /// When its last gap ended.
+    steady_since: Time,
     /// When it was last asked for copies, and through which node.
     asked: Option<(Time, NodeId)>,
     /// How often it has been asked since a copy last came.
@@ -52,16 +57,23 @@ struct Trail {
     copying: Option<(NodeId, Time)>,
 }
 
-/// How long a busy link may be silent. `None` if this node takes no reroutes in this view.
+/// How long a busy link may be silent. `None` if this node takes no reroutes in this view. Nobody waits for a standby.
 pub(super) fn timeout(cx: &LinkContext, view: &View) -> Option<Duration> {
-    cx.settings.timing.reroute_after.filter(|_| view.cells.len() >= 3 && view.holders.contains_key(&cx.me))
+    cx.settings.timing.reroute_after.filter(|_| view.cells.len() >= 3 && view.needs(cx.me))
 }
 
 impl Reroutes {
     pub fn note_heard(&mut self, now: Time, timeout: Duration, from: NodeId) {
         let pulse = self.heard.entry(from).or_default();
         let streak = if now - pulse.last < timeout { pulse.streak.saturating_add(1) } else { 1 };
-        *pulse = Pulse { last: now, streak, ..Pulse::default() };
+        let steady_since = if pulse.is_in_gap(now, timeout) { now } else { pulse.steady_since };
+        *pulse = Pulse { last: now, streak, steady_since, ..Pulse::default() };
+    }
+
+    /// For a hub: whether that peer, which it should hear, has had a gap so lately that a question may concern it.
+    pub fn has_missed(&self, now: Time, timeout: Duration, view: &View, peer: NodeId) -> bool {
+        let is_steady = |pulse: &Pulse| !pulse.is_in_gap(now, timeout) && now - pulse.steady_since >= timeout;
+        (view.is_hub(peer) || view.sites.is_empty()) && !self.heard.get(&peer).is_some_and(is_steady)
     }
 
     pub fn note_copy(&mut self, from: NodeId) {
@@ -141,6 +153,10 @@ impl Reroutes {
         if !is_few(silent.len(), self.heard.len()) {
             return self.heard.retain(|_, pulse| !is_silent(pulse));
         }
+        // If nothing comes at all, the stall is this machine's.
+        if self.heard.values().all(|pulse| now - pulse.last >= timeout / 2) {
+            return;
+        }
         // A route is given time for a round trip before another is tried.
         let tries_a_way = 1 + (cx.settings.timing.widest_rtt * 2).div_duration_f32(timeout) as u32;
         for (&peer, pulse) in self.heard.iter_mut().filter(|(_, pulse)| is_silent(pulse)) {
@@ -155,6 +171,11 @@ impl Reroutes {
 }
 
 impl Pulse {
+    /// A little before the timeout, since no two nodes see quite the same gap.
+    fn is_in_gap(&self, now: Time, timeout: Duration) -> bool {
+        now - self.last >= timeout * 7 / 8
+    }
+
     fn ask(&mut self, cx: &mut LinkContext, via: NodeId, peer: NodeId) {
         (self.asked, self.asks) = (Some((cx.now, via)), self.asks + 1);
         let number = cx.outbox.expected_from(peer);
