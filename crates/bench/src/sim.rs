@@ -94,6 +94,8 @@ enum MachineKind {
     Uneven,
     /// The host takes 9% of the time, in stalls of 10 to 40 ms
     Harsh,
+    /// Two racks share a machine of 8 cores, and the worst host takes two fifths of its time
+    Large,
     /// All nodes share one machine of 32 cores
     Crowded,
 }
@@ -107,6 +109,7 @@ impl MachineKind {
             MachineKind::Noisy => Some(MachineModel::NOISY),
             MachineKind::Uneven => Some(MachineModel::UNEVEN),
             MachineKind::Harsh => Some(MachineModel::HARSH),
+            MachineKind::Large => Some(MachineModel::LARGE),
             MachineKind::Crowded => Some(MachineModel::CROWDED),
         }
     }
@@ -231,6 +234,7 @@ impl SimArgs {
         let timing = &mut settings.timing;
         timing.link_interval = tuning.link_interval_us.map_or(timing.link_interval, Duration::from_micros);
         timing.tick = tuning.link_interval_us.map_or(timing.tick, Duration::from_micros);
+        timing.busy_gap = tuning.link_interval_us.map_or(timing.busy_gap, |_| Duration::MAX);
         timing.packed_epoch_interval.take_if(|_| tuning.epoch_interval_us.is_some());
         timing.longest_epoch_interval =
             tuning.epoch_interval_us.map_or(timing.longest_epoch_interval, Duration::from_micros);

@@ -204,3 +204,58 @@ fn a_busy_cell_has_one_last_tick_when_the_root_ends_them() {
     assert_eq!(story.reached(Rare::CellTicks), ticks);
     assert!(!hubs.iter().any(|&hub| awaits_tick(&story, hub)));
 }
+
+#[test]
+fn a_cell_keeps_a_tick_only_while_it_fills_its_share_of_the_cores() {
+    for (busy_gap, ticks) in [(ms(2), true), (ms(1) / 2, false)] {
+        let mut story = one_cell(TICK);
+        let nodes = story.nodes();
+        nodes.iter().for_each(|&node| story.change_timing(node, |timing| timing.busy_gap = busy_gap));
+        keep_busy(&mut story, &nodes, 20);
+        assert_eq!(story.reached(Rare::CellTicks) > 0, ticks, "{busy_gap:?}");
+    }
+}
+
+#[test]
+fn a_hub_with_little_load_sleeps_through_no_packet() {
+    let mut story = one_cell(TICK);
+    let (hub, member) = story.hub_and_member();
+    story.commit(member, txn().add("berth", 1));
+    assert_eq!(story.node(hub).unwrap().next_look(story.clock(hub)), story.clock(hub));
+}
+
+#[test]
+fn between_machines_the_root_sends_a_busy_hub_two_packets_a_tick() {
+    let [every_look, every_fourth] = [1, 4].map(|looks| {
+        let (mut story, hubs) = busy_port();
+        for node in story.nodes() {
+            story.change_timing(node, |timing| timing.directory_looks = looks);
+        }
+        let root = story.view().root;
+        let before = packets_sent(&story, root);
+        keep_busy(&mut story, &hubs, 20);
+        (packets_sent(&story, root) - before) as f64 / 20.0 / hubs.len() as f64
+    });
+    assert!(every_look > 3.5 && every_fourth < 3.0, "{every_look} and {every_fourth}");
+}
+
+#[test]
+fn epochs_that_are_slow_to_become_durable_last_several_ticks() {
+    let [quick, slow] = [ms(1), ms(25)].map(|sync| {
+        let mut setup = Setup { stores: true, ..Setup::new(7) }.with(|settings| {
+            let timing = &mut settings.timing;
+            (timing.tick, timing.packed_epoch_interval) = (TICK, Some(TICK));
+            (timing.epoch_interval, timing.longest_epoch_interval) = (TICK * 4, TICK * 4);
+        });
+        setup.disk.sync = sync;
+        let mut story = Story::with(setup);
+        story.settle();
+        let ((hub, _), nodes) = (story.hub_and_member(), story.nodes());
+        let watermark = |story: &Story| story.node(hub).unwrap().status().log.watermark.0;
+        keep_busy(&mut story, &nodes, 100);
+        let before = watermark(&story);
+        keep_busy(&mut story, &nodes, 60);
+        watermark(&story) - before
+    });
+    assert!(quick >= 58 && slow <= 33, "{quick} and {slow} epochs in 60 ticks");
+}

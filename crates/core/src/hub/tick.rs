@@ -14,7 +14,8 @@ use crate::link::{LOOKS_IN_A_TICK, TickStep};
 use crate::types::messages::ToMember;
 use crate::types::{MemberIndex, NodeId, Rare, Time};
 
-/// A member is busy if it begins a transaction once in so many ticks. A cell is, if its average member is.
+/// A member is busy if it begins a transaction once in so many ticks. A cell is, if its average member is, and the
+/// transactions take a good share of its cores: see `Timing::busy_gap`.
 const BUSY_TICKS: u32 = 4;
 /// A promise is renewed within so many ticks, whatever else is sent. The member counts on it for one more.
 const RENEWAL_TICKS: u32 = 2;
@@ -57,7 +58,8 @@ impl Tick {
         let span = cx.outbox.pace.steps.tick * BUSY_TICKS;
         if !span.is_zero() {
             self.listener(cx.now, member_index).busy_until = cx.now + span;
-            let filled = self.busy_until.max(cx.now) + span / self.audience.len() as u32;
+            let filled = self.busy_until.max(cx.now)
+                + span.min(cx.settings.timing.busy_gap) / self.audience.len() as u32;
             self.busy_until = filled.min(cx.now + span * 2);
         }
     }

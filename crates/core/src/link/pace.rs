@@ -45,47 +45,50 @@ impl Pace {
         self.next_exchange != Time(0)
     }
 
-    /// Whether packets between role holders follow the tick. One that is shorter than their pace would only make more
-    /// of them.
-    fn has_exchanges(&self, timing: &Timing) -> bool {
-        !self.steps.tick.is_zero()
-            && self.steps.tick >= timing.transfer_interval.unwrap_or(timing.epoch_interval.max(self.epoch))
+    /// Until when a busy hub lets packets gather, once it has looked at its sockets. Each wake-up finds the caches
+    /// cold, and costs more than the packet that caused it.
+    pub fn next_look(&self, last_look: Time) -> Time {
+        match self.is_in_step() {
+            true => self.steps.after(last_look, TickStep::Look).min(last_look + LONGEST_NAP),
+            false => last_look,
+        }
     }
 
-    /// Until when a hub lets packets gather, once it has looked at its sockets. On a crowded machine each
-    /// wake-up finds the caches cold, and costs more than the packet that caused it.
-    pub fn next_look(&self, last_look: Time) -> Time {
-        let next = match self.is_in_step() {
-            true => self.steps.after(last_look, TickStep::Look),
-            false => last_look + self.steps.between_looks(),
-        };
-        next.min(last_look + LONGEST_NAP)
+    /// The next look that is a whole number of such strides before an exchange.
+    fn next_look_of(&self, stride: u32) -> Time {
+        let gap = self.steps.between_looks();
+        let looks_left = (self.next_exchange - self.planned_look).div_duration_f32(gap).round() as u32;
+        self.planned_look + gap * (looks_left % stride)
     }
 
     /// When the message must leave on that link.
     pub(super) fn due(&self, message: &Message, timing: &Timing, link: &Outgoing) -> Time {
         let Outgoing { last_sent, held_until, .. } = *link;
         let per_child = || (timing.link_interval / 10).min(CHILD_INTERVAL);
-        let exchanges = || self.is_in_step() && self.has_exchanges(timing);
+        let (in_step, tick) = (self.is_in_step(), self.steps.tick);
         let interval = match message {
-            Message::Directory(DirectoryMessage::Up(..)) if exchanges() => return self.planned_look,
-            Message::Hub(_) if exchanges() => return self.next_exchange,
-            Message::Member(_) if self.is_in_step() => return held_until.max(self.planned_look),
-            Message::Log(_) if self.is_in_step() => return held_until.max(self.next_exchange),
-            Message::Directory(DirectoryMessage::Down(..)) if self.has_exchanges(timing) => {
-                self.steps.between_looks()
+            Message::Hub(ToHub::Move { .. } | ToHub::MoveHollow { .. } | ToHub::Answer(_)) => {
+                match timing.transfer_interval {
+                    Some(interval) if in_step && interval <= tick => return self.next_exchange,
+                    Some(interval) => interval,
+                    None if in_step && self.epoch < tick * 3 / 2 => return self.next_exchange,
+                    // It rides on the packet that closes the next epoch. But that may be waiting for this object.
+                    None => return last_sent + self.epoch * 5 / 4,
+                }
+            }
+            Message::Hub(_) if in_step => return self.next_exchange,
+            Message::Member(_) if in_step => return held_until.max(self.planned_look),
+            Message::Log(_) if in_step => return held_until.max(self.next_exchange),
+            Message::Directory(DirectoryMessage::Up(..)) if in_step => {
+                return self.next_look_of(timing.directory_looks);
+            }
+            Message::Directory(DirectoryMessage::Down(..)) if !tick.is_zero() => {
+                self.steps.between_looks() * timing.directory_looks
             }
             Message::Directory(
                 DirectoryMessage::Up(Level::Site, _) | DirectoryMessage::Down(Level::Hub, _),
             ) => per_child() * self.hub_siblings.max(self.root_children),
             Message::Directory(_) => per_child() * self.root_children,
-            Message::Hub(ToHub::Move { .. } | ToHub::MoveHollow { .. } | ToHub::Answer(_)) => {
-                match timing.transfer_interval {
-                    Some(interval) => interval,
-                    // It rides on the packet that closes the next epoch. But that may be waiting for this object.
-                    None => return last_sent + self.epoch * 5 / 4,
-                }
-            }
             // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
             Message::Hub(_) | Message::Member(_) => Duration::ZERO,
             _ => timing.link_interval,

@@ -18,7 +18,6 @@ use super::{Log, block, epoch_allowance};
 use crate::context::Context;
 use crate::types::messages::{AcceptedRecords, CallResult, Cutoff, LogMessage, Write, Writes};
 use crate::types::planted::Bug;
-use crate::types::settings::Timing;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time, Value};
 use std::collections::VecDeque;
@@ -27,6 +26,8 @@ use std::time::Duration;
 
 /// What a write costs beyond its value, roughly.
 const WRITE_BYTES: usize = 16;
+/// A busy hub's epoch lasts this long for each other hub, at least, since it sends each of them a packet.
+const SPAN_FOR_A_PEER: Duration = Duration::from_micros(500);
 
 pub(crate) struct Epochs {
     view: Arc<View>,
@@ -303,16 +304,18 @@ impl Epochs {
         }
         self.timed.get_or_insert((self.open, cx.now));
         (self.open, self.calls, self.bytes, self.wanted) = (self.open.next(), 0, 0, false);
-        let if_packed = cx.settings.timing.packed_epoch_interval.filter(|_| cx.quorum_is_in_stores);
-        cx.outbox.pace.epoch = if_packed.unwrap_or_else(|| self.interval(&cx.settings.timing));
+        cx.outbox.pace.epoch = self.interval(cx);
         self.next_close = cx.now + cx.outbox.pace.epoch;
     }
 
     /// Epochs are slow when some machine is short of time, and then there must be fewer. Every hub sees that
     /// alike. Its own machine's load would not do, since the quickest hub sets the pace for all.
-    fn interval(&self, timing: &Timing) -> Duration {
-        let beyond_the_network = self.latency.saturating_sub(timing.widest_rtt);
-        beyond_the_network.min(timing.longest_epoch_interval).max(timing.epoch_interval)
+    fn interval(&self, cx: &Context) -> Duration {
+        let timing = &cx.settings.timing;
+        let if_packed = timing.packed_epoch_interval.filter(|_| cx.quorum_is_in_stores);
+        let peers = if cx.outbox.pace.is_in_step() { self.view.cells.len() as u32 - 1 } else { 0 };
+        let for_the_load = (self.latency.saturating_sub(timing.widest_rtt) / 2).max(SPAN_FOR_A_PEER * peers);
+        for_the_load.min(timing.longest_epoch_interval).max(if_packed.unwrap_or(timing.epoch_interval))
     }
 
     /// The acknowledgement point. A transaction is acknowledged when the watermark reaches its epoch. That covers every

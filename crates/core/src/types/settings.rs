@@ -71,10 +71,12 @@ impl Settings {
         false
     }
 
-    /// The size of cells for a large cluster that is all on one crowded machine. Half as many hubs send each other a
-    /// quarter of the packets, and halve a hot object's hops. `journal/tick.md` has the measurements.
-    pub fn crowded_cell_size(nodes: usize, neighbours: usize, cores: usize) -> Option<usize> {
-        (neighbours == nodes && nodes >= 500 && nodes >= 16 * cores).then(|| 2 * nodes.div_ceil(24))
+    /// The size of cells for a large cluster whose machines each have so many `neighbours`: about twelve, if none need
+    /// span two machines. Half as many hubs send each other a quarter of the packets, and halve a hot object's hops.
+    /// `journal/tick.md` and `journal/twelve-machines.md` have the measurements.
+    pub fn large_cell_size(nodes: usize, neighbours: usize) -> Option<usize> {
+        let on_a_machine = (12 * neighbours).saturating_sub(nodes / 4).div_ceil(nodes.max(1)).max(1);
+        Some(2 * neighbours.div_ceil(2 * on_a_machine)).filter(|&size| nodes >= 500 && 14 * size >= nodes)
     }
 
     pub fn new(id: NodeId, members: Vec<Member>) -> Settings {
@@ -128,13 +130,17 @@ pub struct Timing {
     pub link_interval: Duration,
     /// A busy cell's hub sends each member one packet in this span. If it is zero, no cell has a tick.
     pub tick: Duration,
+    /// A cell keeps the tick only while its average member begins a transaction this often.
+    pub busy_gap: Duration,
+    /// Where there is a tick, a link of the directory carries one packet in so many looks.
+    pub directory_looks: u32,
     /// As `link_interval`, for objects that go from hub to hub. If `None`, they ride on the packets that close epochs.
     pub transfer_interval: Option<Duration>,
     /// A busy cluster closes one epoch, and so syncs each disk once, per this span. While epochs are slow to
     /// become durable the span grows, up to the second.
     pub epoch_interval: Duration,
     pub longest_epoch_interval: Duration,
-    /// In place of both, while a write quorum is in stores. A keeper whose disk falls behind writes several epochs at once.
+    /// In place of the first, while a write quorum is in stores. A keeper whose disk falls behind writes several epochs at once.
     pub packed_epoch_interval: Option<Duration>,
     /// How long a busy link between role holders may be silent before its packets are rerouted. Off on one
     /// machine: the cluster file's `reroutes` says why.
@@ -156,6 +162,8 @@ impl Default for Timing {
         Timing {
             link_interval: Duration::ZERO,
             tick: Duration::ZERO,
+            busy_gap: Duration::MAX,
+            directory_looks: 1,
             transfer_interval: Some(Duration::ZERO),
             longest_epoch_interval: Duration::ZERO,
             epoch_interval: Duration::ZERO,
@@ -204,28 +212,26 @@ impl Timing {
     /// Intervals for a cluster of `nodes`, of which `neighbours` share this node's `cores` and its disk.
     /// Every packet and every sync wakes a process, so the more crowded a machine, the more it must batch.
     pub fn for_cluster(nodes: usize, neighbours: usize, cores: usize) -> Timing {
-        let crowding = neighbours as f64 / cores as f64 - 1.0;
-        // Up to this crowding, holding packets back inside a cell costs more time than it saves.
-        const ROOMY: f64 = 7.0;
+        // With no tick, wake-ups for a transaction in each such span take a sixth of a core.
+        const BUSY_GAP_OF_A_CORE: Duration = Duration::from_micros(1280);
         // The pacer makes it longer as the machine fills.
-        const TICK_US: u64 = 6000;
-        let interval_for = |crowding: f64, each_us, most_us| {
-            Duration::from_micros(each_us).mul_f64(crowding.max(0.0)).min(Duration::from_micros(most_us))
-        };
-        let link_interval = interval_for(crowding, 450, 2500);
+        const LONGEST_TICK: Duration = Duration::from_millis(6);
+        let nodes_a_core = neighbours as f64 / cores as f64;
+        let tick = Duration::from_micros(1150).mul_f64((nodes_a_core - 1.0).max(0.0)).min(LONGEST_TICK);
+        let link_interval = tick * 5 / 12;
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = (Duration::from_micros(7) * nodes as u32).max(link_interval * 3);
         let epoch_interval = for_the_disk.max(for_the_hubs);
         // Packets that leave the machine cost more, and only their links ever stand still.
         let is_spread = neighbours < nodes;
-        let if_packed =
-            if is_spread { for_the_hubs } else { for_the_hubs.min(Duration::from_micros(TICK_US)) };
-        let packed_epoch_interval = (Duration::from_micros(10) * neighbours as u32).max(if_packed);
+        let packed_epoch_interval =
+            (Duration::from_micros(10) * neighbours as u32).max(for_the_hubs.min(LONGEST_TICK));
         let longest_epoch_interval = epoch_interval.max(link_interval * 8);
         Timing {
             link_interval,
-            // Beyond that, members' wake-ups fill the machine, and each epoch waits for some hub to get a core.
-            tick: interval_for(crowding - ROOMY, 700, TICK_US),
+            tick,
+            busy_gap: if tick.is_zero() { Duration::MAX } else { BUSY_GAP_OF_A_CORE.mul_f64(nodes_a_core) },
+            directory_looks: if is_spread { 4 } else { 1 },
             transfer_interval: (!is_spread || link_interval.is_zero()).then(|| link_interval * 4 / 3),
             epoch_interval,
             longest_epoch_interval,
@@ -382,3 +388,17 @@ impl Default for Limits {
 
 /// What a packet costs beyond its messages, at most.
 pub(crate) const HEADER_BYTES: usize = 64;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_cluster_has_about_twelve_cells_unless_they_would_span_machines() {
+        let sizes =
+            [600, 200, 100, 75, 50, 25, 1].map(|neighbours| Settings::large_cell_size(600, neighbours));
+        assert_eq!(sizes, [Some(50), Some(50), Some(50), None, Some(50), None, None]);
+        assert_eq!(Settings::large_cell_size(601, 50), Some(50));
+        assert_eq!([1000, 400].map(|nodes| Settings::large_cell_size(nodes, nodes)), [Some(84), None]);
+    }
+}

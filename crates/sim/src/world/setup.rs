@@ -97,7 +97,7 @@ impl Setup {
     /// Puts each rack on one such machine, or all if it is shared, with the batch intervals that its nodes would choose there.
     pub fn on(mut self, model: MachineModel) -> Setup {
         let (members, network) = (&self.settings.members, &mut self.network);
-        let racks = members.chunk_by(|a, b| (a.site, a.rack) == (b.site, b.rack));
+        let racks = members.chunk_by(|a, b| (a.site, a.rack / model.racks) == (b.site, b.rack / model.racks));
         let neighbours =
             if model.is_shared { members.len() } else { racks.map(<[Member]>::len).max().unwrap_or(1) };
         let widest_rtt = self.settings.timing.widest_rtt;
@@ -105,11 +105,11 @@ impl Setup {
             Timing { widest_rtt, ..Timing::for_cluster(members.len(), neighbours, model.cores) };
         // The machines now take the time that these figures stood for.
         (network.per_packet, self.loop_time) = Default::default();
+        let cell_size = Settings::large_cell_size(members.len(), neighbours);
+        self.settings.cell_size = self.settings.cell_size.or(cell_size);
+        self.stores |= model.is_shared || model.racks > 1;
         if model.is_shared {
-            let cell_size = Settings::crowded_cell_size(neighbours, neighbours, model.cores);
-            (self.settings.cell_size, self.settings.ample_slack) =
-                (self.settings.cell_size.or(cell_size), cell_size);
-            self.stores = true;
+            self.settings.ample_slack = cell_size;
         } else {
             network.rack_rtt = Duration::ZERO;
             network.site_rtt = network.site_rtt.max(model.least_rtt).saturating_sub(TUNNELS_RTT);
