@@ -107,7 +107,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [A member's path outside the core](runtime-path.md) | A seldom alarm, one poll a tick, and a heap in one huge page |
 | [The tick](tick.md) | One packet a tick for a busy member, and why that alone gains little |
 | [Steady hubs](steady-hubs.md) | Serving a share of the cell at each look, in place of one step for all |
-| [The tick on many machines](many-machines-tick.md) | Why they have none yet, and 24 hubs |
+| [Twelve machines](twelve-machines.md), [an earlier trial](many-machines-tick.md) | One pace for one machine and for many, what a stalled host costs, and reroutes that know it from a stalled link |
 | [The tick's steps](steps.md) | Hubs in step with no common clock, twelve hubs, and where the rest of the main job's time goes |
 | [The peak's backlog](peak.md) | The warm-up, full batches, and the switches that did not help |
 | [Cores of their own](own-cores.md) | Why the peak fell behind while a third of the machine was idle |

@@ -6,7 +6,7 @@
   On 24 machines that took the main job's p99 from a median of 1.5 s to 0.3 s in a bad hour.
 - **Indirect heartbeats.** When a node has been silent for a quarter of its timeout, the leader asks it by way of other nodes. An answer by any way counts, for up to 1.6 s (`views/leader/detector/mod.rs`).
 
-A machine whose links all stall still stops everybody.
+A machine whose links all stall still stops everybody, and [is asked for no copies](twelve-machines.md#reroutes).
 
 ## The problem
 On [24 machines](many-machines.md) a usual second has a p99 near 55 ms, and a whole run's is ten times that. A few seconds decide it. Timing each step of an epoch

@@ -1,0 +1,97 @@
+# Twelve machines
+
+**Decision.** One rule sets the pace, on one machine and on many. This replaces [the earlier decision](many-machines-tick.md) to have no tick there.
+
+- The tick's length follows the nodes for each core, up to 6 ms, and [the pacer](pacing.md) stretches it. A cell keeps it only while it begins 780 transactions a second for each of its cores. A hub with less sleeps through no packet.
+- An epoch lasts half as long as epochs have lately taken beyond the network, in whole ticks, with or without stores. Between machines, objects ride on such long epochs, and a hub and the root exchange two packets a tick.
+- A large cluster has about twelve hubs, unless a cell would span machines. **Their number does not follow the load:** no run, real or simulated, was better for more of them on equal hosts.
+
+## The questions
+One machine cannot answer these. Its packets cost a fifth as much, it has one clock, and all its nodes stall together.
+Twelve machines of 8 cores are the fewest that give each hub its own.
+
+1. Which tick, and how many hubs, bring the main job nearest to [the floor](floor.md) there, now that it has rounds, pipes and the sending thread? Which stage exceeds the floor's, and why?
+2. Do reroutes stop answering stalled hosts, once the third node judges? Do connections stop for want of a receive buffer?
+3. What stops twice the rate?
+4. Does a run verify when role holders fail, and when a whole machine loses power?
+
+## The runs
+Machines of 8 EPYC cores, in three sites 4 ms apart, with 50 nodes each. Builds have the thin link, and runs last 8 to 24 s after 3. Waits are p50 / p99 in ms. Every run verified.
+*Stolen* is of the median machine and of the worst. **In most runs the worst lost over half of its time,** and which one that was changed within a minute.
+So runs in turn say little. [The switches](../experiments/twelve-machines/switches.patch) therefore take turns within one run, for two seconds each.
+
+| `shift-change`, in the order run | Waits, or given up | Stolen, % | µs a commit |
+|---|--:|--:|--:|
+| **The first set.** The floor | 77 / 378 | 7; 56 | 72 |
+| 12 hubs, a tick of 6 ms, an epoch in each | 0.1% | 22; 63 | 163 |
+| 24 hubs and no tick, as at 331f7e90 | **86 / 209** | 16; 42 | 207 |
+| 24 hubs, with and without ticks | 10%, and 2 view changes | 11; 65 | 210 |
+| The floor | 145 / 663 | 6; 63 | 75 |
+| 12 hubs and no tick | 2,308 / 4,942 | 26; 60 | 193 |
+| **The second set.** The floor | 137 / 341 | 25; 59 | 80 |
+| As built | 18% | 13; 62 | 155 |
+| ... 24 hubs | 31%, and 2 view changes | 25; 72 | 274 |
+| The floor | 288 / 493 | 28; 63 | 82 |
+| 12 hubs and a tick, with epochs of 36 ms; with 20 and a fixed receive buffer | 6%; 1,640 / 3,880 | 22; 66, and 13; 57 | 170; 175 |
+| **The best 12 of 21.** The floor | 38 / 84 | 3; 39 | 73 |
+| 12 hubs and a tick | 2,408 / 5,186 | 9; 61 | 172 |
+| 24 hubs, with and without a tick | 536 / 3,630, and 2 view changes | 9; 52 | 215 |
+| The floor | 139 / 387 | 29; 55 | 83 |
+
+On the first set the floor did not hold the peak, and Harbor gave up 17%. At two thirds of the flat rate the floor had 41 / 89 and 155 / 315, and twelve hubs with a tick 171 / 492.
+
+| Two thirds of the rate, the median second | Waits | A machine is busy, % | Packets a second that it sends | From closing to durable, ms |
+|---|--:|--:|--:|--:|
+| 12 hubs, a tick | 98 / 222 | 30 | 4,200 | 49 |
+| ... no tick, in the same run | 125 / 396 | 35 | 5,200 | 67 |
+| ... a tick, and hubs wake for each packet | 153 / 478 | 32 | 4,500 | 62 |
+| 24 hubs, a tick; none | Behind | 41; 43 | 9,700; 10,300 | 272; 269 |
+
+## Where the time goes
+**One machine sets the pace for all.** In a run that fell behind, one host had lost 65%. Its packs took 130 to 190 ms, and those of quiet machines 5 to 8. The others waited 60 to 80 ms for its fragments.
+Such a machine gets about two cores, whatever it asks for: it was 22% busy. So what counts is all the work on a machine, the network's included.
+
+| A machine's work at the full rate | The floor | Harbor, 12 hubs |
+|---|--:|--:|
+| Cores in all | 1.5 | 3.1 |
+| ... members; the hub | 0.4; 0.5 | 1.2; 0.85 |
+| ... the tunnel's own process | 0.3 | 0.5 |
+| Sent, MB a second | 37 | 54 to 57 |
+| ... packets, with TCP's own | 3,400 | 4,200 while it keeps up, and 8,000 with a backlog |
+
+- The tunnel is one thread. A packet that a machine sends, and one that it gets, cost it 37 µs together, and a byte each way 5 ns. That is within a fifth of [the model's prices](machines.md).
+- The further bytes are each write's copies for its home and its standby, and checkpoints. The floor has none of those. The root's machine also sends 180 bytes of orders for each commit.
+- With 24 hubs the tunnels filled first, and round trips grew to 700 ms. With 12 they stayed under 90, and the hubs' loops were nearest to full.
+
+## In the simulator
+`--machines large` has twelve such machines, whose worst loses two fifths. Twelve hubs take 42 to 52 ms from closing to durable there, and took 49 to 67 on real ones that were a little worse.
+It is too hard on 24 hubs, which fall behind in it even on quiet hosts. One run each of 0.8 s, with 600,000 objects. Equal runs on noisy hosts differ by a fifth.
+
+| 12 hubs | Quiet hosts | Noisy | µs a commit, quiet | Packets between machines, quiet; noisy |
+|---|--:|--:|--:|--:|
+| No tick | 38 / 58 | 130 / 239 | 153 | 0.46; 0.39 |
+| A tick, an epoch in each, and the root at every look | 42 / 61 | | 113 | 0.62 |
+| ... at every second; **fourth;** eighth | 41 / 60; **42 / 61;** 45 / 66 | 151 / 288 at the fourth | 111; 110; 110 | 0.54; 0.50; 0.47 |
+| ... epochs last a third of their latency; two thirds | ; 42 / 64 | 133 / 238; 153 / 301 | 110 | 0.50; 0.38 and 0.42 |
+| ... ... **objects ride on long epochs** | | 124 / 204 | | 0.33 |
+| ... counts wait for the exchange | 45 / 63 | 130 / 233 | 108 | 0.36; 0.35 |
+| ... hubs wake for each packet | 41 / 60 | 134 / 251 | 113 | 0.54; 0.39 |
+| ... a tick of 5 ms | 40 / 60 | | 117 | 0.54 |
+
+One crowded machine has 35 / 47 whether or not its epochs may lengthen. On 24 machines of 4 cores the tick now costs a quiet set 6 ms (45 / 59 for 36 / 53), and saves an uneven one 20 (59 / 84 for 64 / 104).
+At twice the rate twelve quiet hubs had 165 / 364, and were late for their looks by 1.3 ms.
+
+## Reroutes
+A host that stalls is missed by all its peers, and each asked it for copies. Now **the third node passes a question on only if it has heard both ends all along.** A node that hears nothing at all asks nothing, and a standby's links take no reroutes, since nobody waits for it.
+With the first of those taking turns in one run, role holders sent 400 to 590 copies a second, against 2,500. No timeout changed, so a link that stalls by itself is answered as soon as before.
+A first form dropped a question only if the third node had seen a long streak break. It still let most through, since on such hosts few streaks are long.
+
+## The receive buffer stays Linux's own
+The skeleton's connections sometimes stopped for good, with a window just under one segment of 60 KB. In over 20 runs we saw none of Harbor's do so. Samples caught up to 7 persist timers in a run.
+In the worst run that we examined, the window had limited a machine's worst link for 44 to 680 ms of 25 s, and one for 2.5 s. A fixed 4 MB left 4 to 20 ms, and did not save its run.
+A fixed buffer also ends Linux's tuning, and a usual host caps it at 208 KB, which would slow every long link. So Harbor sets none.
+
+## Wrong guesses
+- **That more hubs buy headroom on a host that stalls.** They halve a loop's work, and add more than that to the tunnel.
+- **That a larger pool has twelve quiet machines.** We probed 21, and later four more. Those that we kept were as bad a minute later.
+- **That cores which never sleep are not taken away.** With a spinning process of the lowest priority on each, the floor had 55 / 125 and little stolen. In the next run the worst machine lost 44% again.
