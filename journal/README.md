@@ -181,6 +181,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | Using it | |
 |---|---|
 | [The library's front](library.md), [typed values](typed-values.md), [the envelope](envelope.md) | The Rust interface, types that change, and keys that Rust and Redis share |
+| [Spreading](spreading.md) | Large data splits where it lies, and is dealt out over the members |
 | [The thin table](thin-table.md) | Small values lie packed, in parts that split |
 | [The memory limit](memory-limit.md) | Workers go on in a full cluster, and waste takes no room |
 | [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |

@@ -1,7 +1,7 @@
 # Changing the members with no rewrite
 
 **Decision.** An epoch keeps the code of the members for whom it was logged. The recovery point lists those earlier memberships, as *rosters*, until a hurried checkpoint has made their epochs needless.
-The root logs the whole state afresh only if an old epoch would not outlast a minority of the new members, or if the number of shards changes.
+The root logs the whole state afresh only if an old epoch would not outlast a minority of the new members.
 
 ## The problem
 A fragment's index was its member's place in one list. So each change of that list logged every table again before the view opened.
@@ -30,16 +30,29 @@ What is left is arithmetic. An epoch of N members has ⌊N/2⌋ disks to spare, 
 | Call a dead member's successor caught up, and have only `harbor status` know better | Built. [It could lose data](bugs/690-successor-is-caught-up-too-soon.md) |
 | Replace a dead member in two steps | Not built. The smaller size would for ever lower [how far the cluster may grow](founding.md) |
 | Have the leader take the steps | Not built. Doubling 300 nodes would take 150 checkpoints, so somebody must choose anyway |
-| Keep the number of shards for ever | A cluster that grew from 3 to 100 would have one home. It now stays until it is far off, or until a cold start |
+| Keep the number of shards for ever | A cluster that grew from 3 to 100 would have one home. It stayed until it was far off, or until a cold start. Shards now [split with no rewrite](spreading.md) |
 
 **A wrong guess:** that a change with no tail need log nothing. It then went live though half of the new members' disks hung, and could no longer be taken back. It now logs one empty epoch first.
 
 A standby's pages and a hurried checkpoint's epochs are now no larger than a link's window. Through the simulator's tiny ones, a commit had waited 8 s behind them.
 
 ## What it costs
-- An even cluster [must have a disk to spare](bugs/1200-change-of-members-spends-the-spare-disk.md) beyond f. So a change to an even size is a rewrite after all, if members have missed epochs.
+- An even cluster [must have a disk to spare](bugs/1200-change-of-members-spends-the-spare-disk.md) beyond f. So a change to an even size is a rewrite after all, if members have missed epochs and [cannot fetch them](#a-spare-disk-beforehand).
 - Each step logs all the data once, in the background. From 5 to 10 takes three.
 - A cluster that has grown may have a third fewer homes than a new one of its size.
+
+## A spare disk beforehand
+A member that falls 16 epochs behind misses some, with no fault at all. After a bulk load that made a sixth node cost a rewrite: commits paused for 3.6 to 4.6 s at 0.5 GB, and for 21 s at 3 GB.
+So before a change to an even size, the leader has each member repair its gaps, and each hub wait for one disk more than a write quorum (`views/leader/preparation.rs`, `log/fanout/spare_disk.rs`). It also waits until a home that leaves has a warm standby.
+Both only save time. The root still counts the holders in the reports, so no rule of safety has changed, and no model.
+
+| Option | Verdict |
+|---|---|
+| Hurry a checkpoint first | Not built. It writes all the data twice for each change, and members miss its epochs too |
+| Only repair | Not enough. Under load the last durable epoch is often still on its way to the slower disks |
+| Repair during the recovery, and report again | Not built. The pause would grow with the gaps |
+| Have the root refuse, and try again later | Not built. Each try is two changes of view, and the same race |
+| **Repair, and a larger quorum meanwhile** | Chosen. A hub gives the further disk up if commits stand still for half a timeout |
 
 ## How we know
 `crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,094,266 states at k = 1, and 499,354 at k = 2. Four weakened rules are each caught, in a few steps.

@@ -8,10 +8,8 @@
 
 **Cause.** One short member puts off a rewrite, and the leader assumed that the next view would keep the old shards. But placement keeps their number only while it is near that of the groups. From one group to three, every view needed the rewrite.
 
-**Fix.** A leader that hears of the lack ends the view at once, and tells placement to keep the log's number. The next leader tries the new number again.
+**Fix.** Another number of shards [needs no rewrite](../spreading.md). The first fix had a leader that heard of the lack keep the log's number.
 
-**Elsewhere.** `cell_size` takes the same path. A change to another number of members still chooses its shards freely, and is put off whole if they do not fit. In a rolling restart on real processes the short node still stopped once, as at 370d2925, while the others served. We did not trace it; [1304](1304-no-room-is-kept-on-the-disks.md) has two likely causes.
+**Elsewhere.** `cell_size` takes the same path. In a rolling restart on real processes the short node still stopped once, as at 370d2925, while the others served. We did not trace it; [1304](1304-no-room-is-kept-on-the-disks.md) has two likely causes.
 
-**Test.** `bug_1030_the_old_shards_serve_if_one_member_has_no_room_for_those_of_a_new_setting`.
-
-**Cost.** One more view for each new leader while room is short. Once there is room, the shards change only with the next leader.
+**Test.** `bug_1030_the_shards_of_a_new_setting_serve_though_one_member_has_no_room_for_a_copy`.

@@ -14,4 +14,4 @@
 
 **Test.** `an_epoch_that_keeps_its_code_outlasts_all_that_an_even_cluster_may_start_without` in `crates/sim/tests/weak_spots.rs`, and `a_cluster_that_has_just_become_even_starts_without_one_beside_a_lost_minority` in `crates/sim/tests/log/resizing.rs`. `crates/core/tests/model/spans.rs` checks the rule, and fails without the count.
 
-**Cost.** A change to an even size pauses for a rewrite if too many members have missed some epoch that the log still needs. From three to four, one is too many.
+**Cost.** A change to an even size pauses for a rewrite if too many members have missed some epoch that the log still needs. From three to four, one is too many. So they [fill their gaps first](../resizing.md#a-spare-disk-beforehand).

@@ -8,6 +8,8 @@
 
 **Cause.** Roles go only to nodes that reach all the others directly, however few those are.
 
+[Spreading](../spreading.md) has made it matter more, since a cluster may now hold many times what one node can. Under a memory limit that node takes no needless standbys, but it is still home to everything.
+
 **Proposed fix.** Keep enough homes for the data, and reach them by routes.
 
 **Tried.** Role holders need only reach each other, and hubs their own members. So we gave roles to a set of nodes that a probe had shown to reach each other, and the leader every member that its hub might not reach ([the patch](../../experiments/partners/partners.patch)).

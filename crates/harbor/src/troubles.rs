@@ -149,7 +149,7 @@ pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
         ),
         Trouble::NoRoom { short, needed } => (
             format!(
-                "a change of members, shards or format has been put off: it logs all data afresh, and {} had less than \
+                "a change of members or format has been put off: it logs all data afresh, and {} had less than \
                  the {} MiB of free disk space that this takes",
                 nodes(short.clone()),
                 needed.div_ceil(1 << 20)

@@ -73,6 +73,7 @@ caught! {
     calling_an_old_disk_caught_up: TrustOldDisk => &["calls itself caught up"],
     repairing_with_a_donors_index: RepairWithDonorsIndex,
     catching_up_before_a_repair_is_synced: CaughtUpBeforeRepairIsSynced => &["calls itself caught up", TOO_FEW_COPIES[0]],
+    giving_a_child_its_siblings_updates: TakeSiblingsUpdates,
     answering_before_catching_up: AnswerBeforeCatchingUp => &["answers before it has caught up"],
     scanning_without_an_epoch: ScanWithoutEpoch => MISSING_WRITE,
     trusting_a_restarted_node: TrustRestartedNode => WRONG_ANSWER,

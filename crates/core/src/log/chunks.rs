@@ -10,10 +10,10 @@ use crate::types::client::MAX_OBJECT_BYTES;
 use crate::types::feed::{Feed, FeedPosition, NotedCommit};
 use crate::types::memory::OBJECT_OVERHEAD;
 use crate::types::{CellId, Epoch, ObjectId, Value};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// What a piece takes in its home's process, beside its bytes.
-pub(super) const PIECE_OVERHEAD: usize = 160;
+const PIECE_OVERHEAD: usize = 160;
 const HEAD_BYTES: usize = 20;
 const PIECE_BYTES: usize = MAX_OBJECT_BYTES - HEAD_BYTES;
 /// A piece's id is made of these bits of its epoch, its cell and its number.
@@ -36,8 +36,9 @@ pub(super) struct OpenChunk(Vec<u8>);
 /// The pieces in one shard.
 #[derive(Default)]
 pub(super) struct ChunkIndex {
-    pieces: BTreeSet<(Epoch, ObjectId)>,
-    floors: BTreeSet<(Epoch, ObjectId)>,
+    /// Each with its weight.
+    pieces: BTreeMap<(Epoch, ObjectId), u32>,
+    floors: BTreeMap<(Epoch, ObjectId), u32>,
     /// As the shard counts them.
     pub bytes: u64,
 }
@@ -97,7 +98,7 @@ impl ChunkIndex {
     /// `weight` is what the shard counts for the piece.
     pub fn add(&mut self, object: ObjectId, epoch: Epoch, weight: usize) {
         self.bytes += weight as u64;
-        self.list_for(weight).insert((epoch, object));
+        self.list_for(weight).insert((epoch, object), weight as u32);
     }
 
     pub fn remove(&mut self, object: ObjectId, epoch: Epoch, weight: usize) {
@@ -105,22 +106,37 @@ impl ChunkIndex {
         self.list_for(weight).remove(&(epoch, object));
     }
 
-    fn list_for(&mut self, weight: usize) -> &mut BTreeSet<(Epoch, ObjectId)> {
+    fn list_for(&mut self, weight: usize) -> &mut BTreeMap<(Epoch, ObjectId), u32> {
         if weight == HEAD_BYTES + OBJECT_OVERHEAD { &mut self.floors } else { &mut self.pieces }
     }
 
     /// The last epoch of which anything has been dropped.
     pub fn floor(&self) -> Option<Epoch> {
-        self.floors.last().map(|&(epoch, _)| epoch)
+        self.floors.keys().next_back().map(|&(epoch, _)| epoch)
     }
 
     pub fn floors(&self) -> impl Iterator<Item = (Epoch, ObjectId)> {
-        self.floors.iter().copied()
+        self.floors.keys().copied()
     }
 
     /// Oldest first.
     pub fn pieces_from(&self, first: Epoch) -> impl Iterator<Item = (Epoch, ObjectId)> {
-        self.pieces.range((first, ObjectId(0))..).copied()
+        self.pieces.range((first, ObjectId(0))..).map(|(&piece, _)| piece)
+    }
+
+    /// Oldest first, with what each adds to [`ChunkIndex::kept_bytes`].
+    pub fn kept(&self) -> impl Iterator<Item = ((Epoch, ObjectId), u64)> {
+        self.pieces
+            .iter()
+            .map(|(&piece, &weight)| (piece, u64::from(weight) + (PIECE_OVERHEAD - OBJECT_OVERHEAD) as u64))
+    }
+
+    pub fn split(self, children: usize, child_of: impl Fn(ObjectId) -> usize) -> Vec<ChunkIndex> {
+        let mut indexes = Vec::from_iter(std::iter::repeat_with(ChunkIndex::default).take(children));
+        for ((epoch, object), weight) in self.pieces.into_iter().chain(self.floors) {
+            indexes[child_of(object)].add(object, epoch, weight as usize);
+        }
+        indexes
     }
 
     /// What the pieces take in their home's process, but for the floors.
@@ -167,6 +183,7 @@ pub(super) fn commits_in(feed: &Feed, pieces: &[Value], through: Epoch) -> Vec<N
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
 
     #[test]
     fn commits_come_by_epoch_stamp_and_cell_however_their_chunks_were_cut() {

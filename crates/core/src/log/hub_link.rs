@@ -9,7 +9,7 @@ use super::store::FragmentStore;
 use crate::context::Context;
 use crate::types::disk::Tenure;
 use crate::types::messages::{Lack, ToFanout};
-use crate::types::recovery_point::{LogPosition, RecoveryPoint, Span, ViewTag};
+use crate::types::recovery_point::{LogPosition, Progress, RecoveryPoint, Span, ViewTag};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 
@@ -26,6 +26,8 @@ pub(super) struct HubLink {
     /// What the hub was last told that this member lacks.
     pub lack: Option<Lack>,
     pub repair: Repair,
+    /// The repair goes up to this epoch, whatever the member owes.
+    fills_gaps_to: Option<Epoch>,
     pub donor: Donor,
     pub heard_from_hub: bool,
     /// Whether the hub is known to have the root's plan, so that nobody reads this member's report any more.
@@ -52,6 +54,7 @@ impl HubLink {
             repeat_at: cx.now,
             lack: None,
             repair: Repair::Idle,
+            fills_gaps_to: None,
             donor: Donor::default(),
             heard_from_hub: false,
             has_plan: false,
@@ -103,6 +106,31 @@ impl HubLink {
         }
     }
 
+    pub fn begin_repair(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        store: &mut FragmentStore,
+        progress: Progress,
+    ) {
+        if self.greeted {
+            store.note_progress(progress);
+            self.repair.begin(cx, view);
+        }
+    }
+
+    pub fn fill_gaps(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        store: &mut FragmentStore,
+        progress: Progress,
+    ) {
+        self.fills_gaps_to = self.greeted.then(|| progress.durable.next());
+        self.begin_repair(cx, view, store, progress);
+        store.follow();
+    }
+
     /// Its own, and its part in others'. `point` is the newest that the member has heard of. Returns when to call again.
     pub fn go_on_with_repairs(
         &mut self,
@@ -111,8 +139,13 @@ impl HubLink {
         point: Option<&RecoveryPoint>,
     ) -> Time {
         self.donor.tick(cx, store);
-        let Some(point) = point.filter(|_| self.live) else { return Time::NEVER };
-        let wake = self.repair.tick(cx, store, point, self.lack.map_or(Epoch(0), |lack| lack.end));
+        // What its store has gained is no gap.
+        let awaits_store = self.fills_gaps_to.is_some() && store.is_following();
+        let Some(point) = point.filter(|_| self.live && !awaits_store) else { return Time::NEVER };
+        let end = self.lack.map(|lack| lack.end).max(self.fills_gaps_to).unwrap_or_default();
+        let wake = self.repair.tick(cx, store, point, end);
+        cx.has_filled_gaps |=
+            self.fills_gaps_to.take_if(|_| !matches!(self.repair, Repair::Running(_))).is_some();
         if let Some(lack) = self.lack.as_mut().filter(|lack| lack.epochs > 0 && self.repair.has_failed()) {
             lack.epochs = 0;
             cx.send(self.hub, ToFanout::Needs(self.lack));

@@ -79,6 +79,8 @@ pub(crate) struct Log {
     old_packs: Vec<(OpId, Time)>,
     /// Why this node, as the root of that view, refused a rewrite. It says so in the next view too, which does without.
     lack_of_room: Option<(Arc<View>, Trouble)>,
+    /// On a hub: the size of all shards, when it last knew. `None` until that is over a segment's.
+    pub data_bytes: Option<u64>,
 }
 
 /// The state that ends with the view.
@@ -103,6 +105,7 @@ impl Log {
             candidacy: Default::default(),
             old_packs: Vec::new(),
             lack_of_room: None,
+            data_bytes: None,
         }
     }
 
@@ -120,6 +123,7 @@ impl Log {
         let closed =
             old.filter(|(tag, _)| *tag == live).and_then(|(_, writer)| Some(writer.epochs()?.closed));
         self.replicas.settle(cx, live, durable);
+        self.replicas.split(cx, view.shards.len());
         recovery::clean_end::tell_root(cx, view, &self.replicas, closed, self.server.store().progress());
         self.server.enter(cx, view, disk_is_new);
         let cell = view.cell_of_hub(cx.me);
@@ -304,6 +308,10 @@ impl Log {
             wake = wake.min(writer.tick(cx, view, &mut self.replicas, self.server.store()));
         }
         if *live {
+            let known = writer.as_ref().map_or(Some(0), |writer| writer.fanout.known_table_bytes());
+            let matters =
+                |&bytes: &u64| bytes > cx.settings.limits.segment_bytes.min(cx.settings.spread_from);
+            self.data_bytes = known.filter(|it| matters(it) || self.data_bytes.is_some()).or(self.data_bytes);
             wake = wake.min(standby.tick(cx, view));
         }
         if let Some(epochs) = writer.as_ref().and_then(|writer| writer.epochs()) {
@@ -442,7 +450,7 @@ impl Log {
     }
 
     /// On a hub: the tables that it is home to.
-    fn own_shards(&self) -> impl Iterator<Item = &replica::Replica> {
+    fn own_shards(&self) -> impl Iterator<Item = &replica::Replica> + Clone {
         let shards = self.roles.iter().zip(self.writer());
         shards.flat_map(|(roles, writer)| writer.shards(&roles.view, &self.replicas))
     }

@@ -4,7 +4,7 @@ use super::block::weight;
 use super::census::Census;
 use crate::table::{NewValue, PackedTable};
 use crate::types::memory::{Appraisal, Appraiser};
-use crate::types::messages::ValueRef;
+use crate::types::messages::{TableId, ValueRef};
 use crate::types::{Epoch, ObjectId};
 use std::ops::RangeInclusive;
 
@@ -15,8 +15,6 @@ const PLAIN: Appraisal = Appraisal { count: 1, ends: None, has_parts: false, lis
 /// yields its value.
 pub(super) struct ShardObjects {
     table: PackedTable,
-    len: u64,
-    bytes: u64,
     pub census: Census,
 }
 
@@ -33,18 +31,31 @@ pub(super) fn overlapping(shard: usize, shards: usize, others: usize) -> RangeIn
 }
 
 impl ShardObjects {
-    pub fn new(part_bytes: usize, appraiser: Appraiser) -> ShardObjects {
-        ShardObjects { table: PackedTable::new(part_bytes), len: 0, bytes: 0, census: Census::new(appraiser) }
+    pub fn new(id: TableId, part_bytes: usize, appraiser: Appraiser) -> ShardObjects {
+        ShardObjects { table: PackedTable::new(part_bytes), census: Census::new(id, appraiser) }
+    }
+
+    /// Into so many `children`, from the `first` of all `shards` on. Each must be made of whole grains.
+    pub fn split(mut self, first: usize, children: usize, shards: usize) -> Vec<ShardObjects> {
+        let later = (first + 1..first + children)
+            .rev()
+            .map(|shard| self.table.split_off(*range_of(shard, shards).start()));
+        let later = Vec::from_iter(later);
+        let tables = [self.table].into_iter().chain(later.into_iter().rev());
+        tables
+            .zip(self.census.split(children))
+            .map(|(table, census)| ShardObjects { table, census })
+            .collect()
     }
 
     /// Not counting Harbor's internal objects.
     pub fn len(&self) -> u64 {
-        self.len
+        self.census.totals.objects as u64
     }
 
     /// The bytes that the objects would take in blocks.
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.census.totals.bytes as u64
     }
 
     /// A checkpoint has logged the object again. Returns whether it exists.
@@ -80,13 +91,10 @@ impl ShardObjects {
             },
         );
         if old != new {
-            let is_users = u64::from(!object.is_internal());
             if let Some((appraisal, bytes)) = old {
-                (self.len, self.bytes) = (self.len - is_users, self.bytes - bytes as u64);
                 self.census.remove(object, appraisal, bytes);
             }
             if let Some((appraisal, bytes)) = new {
-                (self.len, self.bytes) = (self.len + is_users, self.bytes + bytes as u64);
                 self.census.add(object, appraisal, bytes);
             }
         }

@@ -66,7 +66,7 @@ impl Room {
         let reserves = cx
             .settings
             .memory_limit
-            .map(|_| cx.settings.memory_reserve.saturating_mul(view.shards.len() as u64));
+            .map(|_| cx.settings.memory_reserve.saturating_mul(cells.min(view.shards.len() as u64)));
         let window = |bytes: Option<u64>| bytes.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX);
         Room {
             memory: Memory {

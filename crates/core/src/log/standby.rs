@@ -15,7 +15,9 @@ use std::time::Duration;
 
 /// Between pages, so that copying takes little of the home's time.
 const PAUSE: Duration = Duration::from_millis(5);
-/// A standby misses the updates for which this many messages already wait on its link.
+/// So many tables are copied at once. More would be a burden to the home, and all be unfinished if the view ended.
+const COPIES_AT_ONCE: usize = 2;
+/// A standby misses the updates for which this many messages already wait on its link, for each shard that a home has.
 const LONGEST_BACKLOG: usize = 64;
 
 pub(super) struct Standby {
@@ -106,9 +108,16 @@ impl Standby {
     /// Only in a live view.
     pub fn tick(&mut self, cx: &mut Context, view: &View) -> Time {
         let now = cx.now;
-        for (&shard, state) in self.shards.iter_mut().filter(|(_, (_, ask_at))| *ask_at <= now) {
-            let home = view.shards[shard].home;
-            if let Warmth::Cold(from) = state.0 {
+        let (mut copies, mut wake) = (0, Time::NEVER);
+        for (&shard, state) in &mut self.shards {
+            let (home, is_cold) = (view.shards[shard].home, matches!(state.0, Warmth::Cold(_)));
+            copies += usize::from(is_cold);
+            if is_cold && copies > COPIES_AT_ONCE {
+                continue;
+            }
+            if state.1 > now {
+                wake = wake.min(state.1);
+            } else if let Warmth::Cold(from) = state.0 {
                 let source = (shard, view.shards.len());
                 cx.send(home, CopyRequest { shard, source, from, durable: Epoch(0) });
                 state.1 = Time::NEVER;
@@ -116,9 +125,10 @@ impl Standby {
                 cx.reached(Rare::StandbyBeganAgain);
                 cx.send(home, LogMessage::StandbyAdrift { shard: shard as u16 });
                 *state = adrift(cx);
+                wake = wake.min(state.1);
             }
         }
-        self.shards.values().map(|&(_, ask_at)| ask_at).min().unwrap_or(Time::NEVER)
+        wake
     }
 }
 
@@ -154,7 +164,6 @@ pub(super) fn feed(
 
 /// A standby that has stopped reading must not fill its home's memory. One with another role would end the view.
 fn listener(cx: &Context, view: &View, shard: usize) -> Option<NodeId> {
-    view.shards[shard]
-        .standby
-        .filter(|&standby| cx.outbox.backlog(standby) < LONGEST_BACKLOG || view.needs(standby))
+    let longest = LONGEST_BACKLOG * view.shards.len().div_ceil(view.cells.len());
+    view.shards[shard].standby.filter(|&standby| cx.outbox.backlog(standby) < longest || view.needs(standby))
 }

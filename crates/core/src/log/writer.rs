@@ -12,9 +12,9 @@ use crate::context::Context;
 use crate::types::memory::{Fullness, Memory};
 use crate::types::messages::{LogMessage, ToFanout, ToLoader, ToRoot};
 use crate::types::planted::Bug;
-use crate::types::recovery_point::{RecoveryPoint, before};
+use crate::types::recovery_point::{RecoveryPoint, ViewTag, before};
 use crate::types::trouble::Trouble;
-use crate::types::view::View;
+use crate::types::view::{Shard, View};
 use crate::types::{Epoch, NodeId, Time};
 
 /// From this many members on, storing everything everywhere is worth a warning.
@@ -254,7 +254,10 @@ impl LogWriter {
                 let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
                 self.longest_log = self.longest_log.max(log_bytes);
                 // Until an epoch has told the size of all tables, its own must do for a guess.
-                let table_bytes = self.fanout.table_bytes().unwrap_or(self.bytes * view.shards.len() as u64);
+                let table_bytes = self
+                    .fanout
+                    .table_bytes()
+                    .unwrap_or(self.bytes * (view.shards.len() / self.home.shards().count().max(1)) as u64);
                 let shortage = self.fanout.cluster().shortage;
                 // Each earlier tenure keeps a whole segment, however little of the log is in it.
                 if cx.quorum_is_in_stores && shortage.is_some_and(|it| it.tight > 0) {
@@ -282,7 +285,11 @@ impl LogWriter {
         self.headway.reassure_cell(cx, view);
     }
 
-    pub fn shards<'a>(&'a self, view: &'a View, replicas: &'a Replicas) -> impl Iterator<Item = &'a Replica> {
+    pub fn shards<'a>(
+        &'a self,
+        view: &'a View,
+        replicas: &'a Replicas,
+    ) -> impl Iterator<Item = &'a Replica> + Clone {
         self.home.shards().filter_map(|shard| replicas.get(shard, view.shards.len()))
     }
 
@@ -333,13 +340,24 @@ impl LogWriter {
     fn weigh(&mut self, cx: &Context, view: &View, replicas: &mut Replicas) {
         let Some(limit) = cx.settings.memory_limit else { return };
         let (date, mut ended, mut has_garbage) = ((cx.settings.appraiser.date)(), 0, false);
-        // The feed has a limit of its own, and makes no writer fail.
-        let mut bytes = self.bytes;
-        for shard in self.home.shards() {
-            let census = &mut replicas.own(shard, view.shards.len()).objects.census;
+        let mut bytes = 0;
+        for (shard, &Shard { home, standby }) in view.shards.iter().enumerate() {
+            let is_standby = view.is_spread() && standby == Some(cx.me);
+            let replica = (home == cx.me || is_standby).then(|| replicas.get_mut(shard, view.shards.len()));
+            let Some(replica) = replica.flatten().filter(|it| !is_standby || it.follows(ViewTag::of(view)))
+            else {
+                continue;
+            };
+            if is_standby {
+                // Its home would say only with the next epoch that a deletion is durable.
+                replica.apply(self.applied);
+            }
+            bytes += replica.objects.bytes();
+            let census = &mut replica.objects.census;
             census.set_date(date);
             ended += census.ended_bytes();
-            bytes = bytes.saturating_sub(census.chunks.bytes);
+            // The feed has a limit of its own, and makes no writer fail.
+            bytes -= census.chunks.bytes;
             has_garbage |= census.has_garbage();
         }
         let level = Fullness::of(bytes, ended, limit, cx.settings.memory_reserve);

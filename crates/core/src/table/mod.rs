@@ -16,6 +16,18 @@ use crate::types::prefetch::Burst;
 pub(crate) type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub(crate) type Set<K> = rustc_hash::FxHashSet<K>;
 
+/// One list in order, of several that each are.
+pub(crate) fn merged<T: Ord>(
+    lists: impl Iterator<Item = impl Iterator<Item = T>>,
+) -> impl Iterator<Item = T> {
+    let mut lists = Vec::from_iter(lists.map(Iterator::peekable));
+    std::iter::from_fn(move || {
+        let heads = lists.iter_mut().enumerate().filter_map(|(place, list)| Some((list.peek()?, place)));
+        let (_, least) = heads.min()?;
+        lists[least].next()
+    })
+}
+
 const PARTS: usize = 256;
 
 /// A table of millions of objects. It grows one part at a time, so that it never stalls the node.

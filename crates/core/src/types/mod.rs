@@ -24,6 +24,7 @@ pub(crate) mod recovery_point;
 pub mod scan;
 pub(crate) mod seats;
 pub mod settings;
+pub(crate) mod shards;
 pub(crate) mod signer;
 pub mod trouble;
 pub(crate) mod veterans;

@@ -40,6 +40,8 @@ pub enum Bug {
     TakeAnyEndForClean,
     /// A hub that serves ahead closes epochs.
     AcknowledgeBeforeRecoveryPoint,
+    /// As a table splits, each child takes the waiting updates of the next.
+    TakeSiblingsUpdates,
     // Views
     ServeWithoutMajority,
     HideLoad,

@@ -105,6 +105,8 @@ rare_events! {
     RebuildWentOnInLaterView: "log: a rebuild went on in a later view",
     NothingToRecover: "log: a view opens with nothing to recover",
     RecoveryWaitsForAbsentees: "log: a recovery waits for absentees",
+    MembersFillGaps: "log: members filled their gaps before a change of members",
+    TableSplit: "log: a table split",
     ShardRebuiltFromFragments: "log: a shard was rebuilt from fragments",
     StandbyBeganAgain: "log: a standby began again",
     TableSourceFellSilent: "log: a table's source fell silent",

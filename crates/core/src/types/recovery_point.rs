@@ -6,6 +6,7 @@ use super::format::Format;
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT, NodeId, ViewId};
 use super::membership::Member;
 use super::quorum::outlasts_a_minority;
+use super::shards::most_shards;
 use serde::{Deserialize, Serialize};
 
 /// Which epochs of earlier views count, once and for all. `views` stores it and does not look inside.
@@ -25,6 +26,7 @@ pub struct History {
     pub(crate) log_id: ViewTag,
     /// That of the log. If it is an older one, the next recovery writes the whole state afresh.
     pub(crate) format: Format,
+    /// Those of the newest view. Blocks name no shards, so the next may have any other number.
     pub(crate) shards: usize,
     /// Replaying the log from this epoch rebuilds every shard.
     pub(crate) log_start: Epoch,
@@ -134,7 +136,7 @@ impl RecoveryPoint {
     pub(crate) fn fits(&self, members: usize) -> bool {
         let History { shards, log_start, view_spans, rosters, .. } = &self.history;
         let coded_for = |epoch| self.history.roster_of(epoch).map_or(members, |roster| roster.members.len());
-        (1..=2 * members).contains(shards)
+        (1..=most_shards(members)).contains(shards)
             && *log_start <= self.first_epoch
             && !view_spans.is_empty()
             && view_spans.iter().all(|view_span| (1..=coded_for(view_span.first)).contains(&view_span.k))

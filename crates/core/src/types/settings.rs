@@ -50,6 +50,8 @@ pub struct Settings {
     pub memory_limit: Option<u64>,
     /// What only waits to be deleted may take a home so far past that limit, and transactions that remove something twice as far.
     pub memory_reserve: u64,
+    /// Data of over this many bytes, for each 25 members, is spread over all of them.
+    pub spread_from: u64,
     pub appraiser: Appraiser,
     pub guest_writes: WriteCheck,
     /// Each node reads its whole log back once in this span, to find corruption.
@@ -61,6 +63,8 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub const SPREAD_FROM: u64 = 512 << 20;
+
     #[cfg(feature = "planted-bugs")]
     pub fn has_planted(&self, bug: Bug) -> bool {
         self.planted == Some(bug)
@@ -98,6 +102,7 @@ impl Settings {
             evict_after: None,
             memory_limit: None,
             memory_reserve: 0,
+            spread_from: Settings::SPREAD_FROM,
             appraiser: Appraiser::default(),
             guest_writes: WriteCheck::new(|_, _| true),
             scrub_every: Duration::from_hours(24),

@@ -6,6 +6,7 @@ use super::membership::Member;
 use super::quorum;
 use super::rare::Rare;
 use super::recovery_point::{RecoveryPoint, ViewTag};
+use super::shards::{SPREAD_SHARDS, holders_of_spread_data, is_large};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,7 @@ pub struct View {
     /// other, and some have several cells, there are none, and hubs speak straight to the root.
     pub sites: Vec<NodeId>,
     pub root: NodeId,
-    /// Their number follows the size of the cluster, loosely. Every home is a hub; a hub may be home to several.
+    /// Their number follows the size of the cluster, loosely, until the data is large. Every home is a hub; a hub may be home to several.
     pub shards: Vec<Shard>,
     /// The incarnation of every role holder.
     pub holders: BTreeMap<NodeId, Incarnation>,
@@ -49,7 +50,7 @@ pub enum Reason {
     Membership,
     /// The operator wrote members off.
     WriteOff,
-    /// After a time without failures: for a larger k, a cell that is back, or homes spread more evenly.
+    /// After a time without failures: for a larger k, a cell that is back, or shards spread more evenly.
     Improvement,
     /// A role holder's links, processor or disk were much slower than its peers'.
     HolderSlow,
@@ -133,6 +134,19 @@ impl View {
     /// Whether the view ends if this node is lost: it has some role other than a standby's.
     pub fn needs(&self, node: NodeId) -> bool {
         self.root == node || self.sites.contains(&node) || self.is_hub(node)
+    }
+
+    /// Whether it has as many shards as large data gets. A node may then hold dozens of tables, of both kinds.
+    pub fn is_spread(&self) -> bool {
+        self.shards.len() >= SPREAD_SHARDS
+    }
+
+    /// How many times as much as its fullest node it would hold, once it had so many bytes and had spread them.
+    pub fn homes_for(&self, bytes: u64, spread_from: u64) -> f64 {
+        let spreads = self.is_spread() || is_large(bytes, spread_from, self.members.len());
+        let pairs = if spreads { holders_of_spread_data(self.members.len()) as f64 / 2.0 } else { 0.0 };
+        let homes = BTreeSet::from_iter(self.shards.iter().map(|shard| shard.home)).len();
+        pairs.max(if self.is_spread() { 1.0 } else { homes as f64 })
     }
 
     pub fn shard_of(&self, object: ObjectId) -> usize {

@@ -19,6 +19,7 @@ pub(crate) struct LogCondition {
     pub is_damaged: bool,
     /// It has all the tables of which it is the standby in this view.
     pub warm_in: ViewId,
+    pub data_bytes: Option<u64>,
     /// For each kind of operation on the disk, when the one that is under way began: a write, a read, a flush for others.
     pub busy_since: [Option<Time>; 3],
 }

@@ -44,6 +44,7 @@ mod prober;
 mod requests;
 pub(crate) mod saved;
 mod settled;
+mod standby_wait;
 mod stranded;
 #[cfg(test)]
 mod tests;
@@ -277,7 +278,7 @@ impl Views {
             leaving.for_each(|member| self.control.remember(member));
             (self.view, self.live) = (newest, false);
             self.control.requests.enter(newest);
-            self.control.awaits_standbys &= view.reason != Reason::ColdStart;
+            self.control.standby_wait.is_over |= view.reason == Reason::ColdStart;
             self.events.push_back(ViewEvent::Entered(Arc::new(view)));
         }
         let state = self.control.state();
@@ -313,6 +314,7 @@ impl Views {
         let is_news = may_work_again || log.is_caught_up && !self.has_caught_up();
         self.control.joining.has_caught_up |= log.is_caught_up;
         (self.control.joining.is_damaged, self.control.joining.warm_in) = (log.is_damaged, log.warm_in);
+        self.control.joining.data_bytes = log.data_bytes;
         if is_news {
             self.quiet_until = Time(0);
         }
@@ -428,7 +430,7 @@ impl Views {
             sound: self.control.sound(),
             hearsay: self.control.hearsay(self.me, now),
             disk_hangs: self.control.disk_hangs(),
-            awaits_standbys: self.control.awaits_standbys,
+            awaits_standbys: !self.control.standby_wait.is_over,
             retiring: self.control.joining.retiring,
             membership: self.control.joining.settled.membership(self.control.state(), live && is_spread),
             growth: self.control.state().growth.clone(),

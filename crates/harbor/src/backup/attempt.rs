@@ -322,12 +322,9 @@ fn claim(tx: &mut Tx, backup: u64, mode: RestoreMode, order: RestoreOrder) -> Re
 fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
     let (needed_mb, limit_mb) = (bytes.div_ceil(1 << 20), harbor.config().settings.memory_limit_mb?);
     let view = harbor.runtime().view()?;
-    let homes = BTreeSet::from_iter(view.shards.iter().map(|shard| shard.home)).len() as u64;
-    (needed_mb > limit_mb.saturating_mul(homes)).then_some(Obstacle::MemoryLimit {
-        needed_mb,
-        limit_mb,
-        homes,
-    })
+    let homes = view.homes_for(bytes, harbor.config().settings.spread_from());
+    let lack = Obstacle::MemoryLimit { needed_mb, limit_mb, homes: homes as u64 };
+    (needed_mb as f64 > limit_mb as f64 * homes).then_some(lack)
 }
 
 /// A key counts until it is deleted, for this node's clock may be alone in taking it for expired.

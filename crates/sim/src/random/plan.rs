@@ -149,6 +149,11 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
         let count = rng.scale(1..=nodes as u64) as usize;
         setup.prefer_roles.extend(rng.choose_multiple(ids, count));
     }
+    // The data is then spread from the first calm on, or from some later one.
+    let mut rng = Rng::with_seed(crate::object_id(seed.rotate_left(56)).0);
+    if rng.one_in(6) && nodes <= 60 {
+        setup.settings.spread_from = rng.scale(1..=8 << 10);
+    }
     let mut rng = Rng::with_seed(crate::object_id(seed.rotate_left(48)).0);
     if rng.one_in(3) {
         setup.disk.read_stall = rng.span(ms(5)..=setup.settings.timing.suspect_after / 2);

@@ -15,6 +15,7 @@ mod room;
 mod salvage;
 mod scans;
 mod scrub;
+mod spreading;
 mod standbys;
 mod stores;
 mod traps;

@@ -53,8 +53,9 @@ fn a_minority_may_be_lost_as_soon_as_a_member_has_joined() {
 
 #[test]
 fn a_cluster_that_has_just_become_even_starts_without_one_beside_a_lost_minority() {
-    for has_missed_writes in [false, true] {
-        let mut story = Story::with(small_log(Setup::new(3)));
+    // Members fill their gaps first only if the data is larger than a segment.
+    for (has_missed_writes, fills_gaps) in [(false, true), (true, true), (true, false)] {
+        let mut story = Story::with(if fills_gaps { small_log(Setup::new(3)) } else { Setup::new(3) });
         let (hub, others) = hub_and_others(&story);
         if has_missed_writes {
             story.pause(others[0]);
@@ -64,7 +65,7 @@ fn a_cluster_that_has_just_become_even_starts_without_one_beside_a_lost_minority
         story.resume(others[0]);
         story.run_for(ms(2000));
         grow(&mut story, 1);
-        assert_eq!(earlier(&story).is_empty(), has_missed_writes, "it is logged afresh only if it must be");
+        assert_eq!(earlier(&story).is_empty(), !fills_gaps, "it is logged afresh only if it must be");
         story.run_for(ms(5));
         cut_all_power(&mut story);
         story.wipe(hub);

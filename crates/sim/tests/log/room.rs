@@ -123,17 +123,17 @@ fn writes_that_do_not_fit_on_the_disks_stop_no_node() {
 }
 
 #[test]
-fn bug_1030_the_old_shards_serve_if_one_member_has_no_room_for_those_of_a_new_setting() {
+fn bug_1030_the_shards_of_a_new_setting_serve_though_one_member_has_no_room_for_a_copy() {
     let mut story = filled(Setup::new(5).spread(3, 1));
     leave_free(&mut story, NodeId(4), COPY / 2);
     story.set_widest_rtt(ms(10));
-    for shards in [1, 3] {
+    for _ in 0..2 {
         power_cycle(&mut story);
         story.commit(NodeId(0), txn().add("tugs", 1));
         story.run_for(ms(60_000));
         let view = story.view().id;
         story.run_for(ms(60_000));
-        assert_eq!((story.view().id, story.view().shards.len()), (view, shards));
+        assert_eq!((story.view().id, story.view().shards.len()), (view, 3));
         (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
         story.set_disk_capacity(NodeId(4), None);
     }

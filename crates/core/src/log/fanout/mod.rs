@@ -10,6 +10,7 @@ mod quorum;
 mod remedies;
 mod room;
 mod slot;
+mod spare_disk;
 mod stores;
 
 use super::code;
@@ -29,6 +30,7 @@ use quorum::Quorum;
 use remedies::Remedy;
 use room::Rooms;
 use slot::EpochSlot;
+use spare_disk::SpareDisk;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -61,6 +63,7 @@ pub(super) struct Fanout {
     check_at: Time,
     /// Since when the watermark has stood still with an epoch waiting.
     stuck_since: Option<Time>,
+    spare_disk: SpareDisk,
 }
 
 impl Fanout {
@@ -85,6 +88,7 @@ impl Fanout {
             tell_at: Time::NEVER,
             check_at: Time::NEVER,
             stuck_since: None,
+            spare_disk: SpareDisk::NotWanted,
         }
     }
 
@@ -207,7 +211,11 @@ impl Fanout {
             (ToFanout::Fetched(fetched), _) => self.fetches.pass_answer(cx, view, from, fetched),
             (ToFanout::Lacks(number), _) => self.fetches.give_up(cx, view, from, Some(number)),
         }
-        if self.quorum.durable > durable {
+        self.follow_watermark(cx, durable);
+    }
+
+    fn follow_watermark(&mut self, cx: &mut Context, before: Epoch) {
+        if self.quorum.durable > before {
             self.retire();
             // On slow disks, a member's own epoch may be so far behind that it would give up first.
             let was_slow = |since| cx.now - since >= cx.settings.timing.suspect_after * 3;
@@ -253,6 +261,7 @@ impl Fanout {
             self.recount(cx);
         }
         self.choose_remedies(cx, view);
+        self.heed_spare_disk(cx);
         cx.quorum_is_in_stores = usize::from(self.quorum.cluster.in_stores) >= self.quorum.need;
         if cx.now >= self.check_at {
             self.check(cx, view);

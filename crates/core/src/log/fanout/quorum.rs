@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 pub(super) struct Quorum {
     /// The write quorum.
     pub need: usize,
+    /// Whether an epoch waits for one more, if that answers.
+    wants_spare_disk: bool,
     majority: usize,
     /// Every epoch through this one has that many acknowledgements.
     pub durable: Epoch,
@@ -29,6 +31,7 @@ impl Quorum {
     pub fn new(view: &View, own: &Cell, need: usize) -> Quorum {
         Quorum {
             need,
+            wants_spare_disk: false,
             majority: view.members.len() / 2 + 1,
             durable: Epoch(0),
             counts: BTreeMap::new(),
@@ -56,6 +59,24 @@ impl Quorum {
         let Some(cell) = view.cell_of_hub(from) else { return };
         let before = (self.durable, self.cluster);
         self.add(cell, counts, state);
+        self.advance(cx, before);
+    }
+
+    pub fn ask_spare_disk(&mut self, cx: &mut Context, is_wanted: bool) {
+        self.wants_spare_disk = is_wanted;
+        self.advance(cx, (self.durable, self.cluster));
+    }
+
+    /// Tells the other hubs if anything is not as `before`.
+    fn advance(&mut self, cx: &mut Context, before: (Epoch, CellState)) {
+        let need =
+            self.need + usize::from(self.wants_spare_disk && usize::from(self.cluster.answering) > self.need);
+        while let Some(entry) = self.counts.first_entry()
+            && *entry.key() == self.durable.next()
+            && entry.get().iter().map(|&count| usize::from(count)).sum::<usize>() >= need
+        {
+            self.durable = entry.remove_entry().0;
+        }
         if (self.durable, self.cluster) == before {
             return;
         }
@@ -85,12 +106,6 @@ impl Quorum {
         }
         for &(epoch, count) in counts.iter().filter(|&&(epoch, _)| epoch > self.durable) {
             self.counts.entry(epoch).or_insert_with(|| vec![0; self.cells.len()])[cell] = count;
-        }
-        while let Some(entry) = self.counts.first_entry()
-            && *entry.key() == self.durable.next()
-            && entry.get().iter().map(|&count| usize::from(count)).sum::<usize>() >= self.need
-        {
-            self.durable = entry.remove_entry().0;
         }
     }
 

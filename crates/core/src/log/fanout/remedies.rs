@@ -90,7 +90,7 @@ impl Fanout {
     }
 
     /// Not while a table is being rebuilt, when no checkpoint could end either.
-    fn known_table_bytes(&self) -> Option<u64> {
+    pub fn known_table_bytes(&self) -> Option<u64> {
         self.table_bytes.filter(|&bytes| bytes != u64::MAX)
     }
 }

@@ -4,8 +4,9 @@
 //! of any shard lacks a piece and shows no sign of it. Shards may be split later, so a reader heeds the floors of all.
 
 use crate::context::Context;
-use crate::log::chunks::{PIECE_OVERHEAD, PieceHead, is_ancient};
+use crate::log::chunks::{PieceHead, is_ancient};
 use crate::log::replica::Replica;
+use crate::table::merged;
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId, Rare, Time, Value};
@@ -46,16 +47,17 @@ impl Retention {
         &mut self,
         cx: &mut Context,
         view: &View,
-        shards: impl Iterator<Item = &'a Replica>,
+        shards: impl Iterator<Item = &'a Replica> + Clone,
         (applied, open): (Epoch, Epoch),
         most: usize,
     ) -> Vec<(ObjectId, Value)> {
         let (mut writes, mut may_keep_any) = (Vec::new(), false);
+        let surplus = last_surplus(view, shards.clone(), most);
         for shard in shards {
             may_keep_any |=
                 !shard.is_complete() && view.feed.is_on() || shard.objects.census.chunks.kept_bytes() > 0;
             if shard.is_complete() && writes.len() < most {
-                drop_oldest(cx, view, shard, (self.opening, open, most), &mut writes);
+                drop_oldest(cx, view, shard, (self.opening, open, most), surplus, &mut writes);
             }
         }
         (self.epoch, self.time) = match (writes.is_empty(), may_keep_any) {
@@ -67,29 +69,48 @@ impl Retention {
     }
 }
 
+/// The newest piece that the home has no room for. It weighs its shards together: one's share may be less than a piece.
+fn last_surplus<'a>(
+    view: &View,
+    shards: impl Iterator<Item = &'a Replica> + Clone,
+    most: usize,
+) -> Option<(Epoch, ObjectId)> {
+    let all_bytes = view.feed.policy.keep_bytes.min(if view.feed.is_on() { u64::MAX } else { MESSAGE_BYTES });
+    let indexes = shards.filter(|shard| shard.is_complete()).map(|shard| &shard.objects.census.chunks);
+    let share = all_bytes / view.shards.len() as u64 * indexes.clone().count() as u64;
+    let mut surplus =
+        indexes.clone().map(|index| index.kept_bytes()).sum::<u64>().checked_sub(share.saturating_add(1))?;
+    let mut oldest = merged(indexes.map(|index| index.kept())).take(most).peekable();
+    loop {
+        let (piece, bytes) = oldest.next()?;
+        match surplus.checked_sub(bytes) {
+            Some(rest) if oldest.peek().is_some() => surplus = rest,
+            _ => return Some(piece),
+        }
+    }
+}
+
 fn drop_oldest(
     cx: &mut Context,
     view: &View,
     shard: &Replica,
     (opening, open, most): (Epoch, Epoch, usize),
+    surplus: Option<(Epoch, ObjectId)>,
     writes: &mut Vec<(ObjectId, Value)>,
 ) {
     let (index, policy) = (&shard.objects.census.chunks, &view.feed.policy);
     let off_since = (!view.feed.is_on()).then(|| view.feed.off_since.unwrap_or(opening));
-    let share =
-        policy.keep_bytes.min(off_since.map_or(u64::MAX, |_| MESSAGE_BYTES)) / view.shards.len() as u64;
     let oldest_kept = |epoch| {
         let age = policy.keep_ms.min(if Some(epoch) < off_since { LEFTOVER_MS } else { u64::MAX });
         (cx.settings.appraiser.date)().saturating_sub_unsigned(age)
     };
-    let (mut kept, mut newest) = (index.kept_bytes(), None);
+    let mut newest = None;
     for (epoch, object) in index.pieces_from(Epoch(0)).take(most) {
         let piece = shard.read(object);
         let Some(head) = PieceHead::of(&piece) else { continue };
-        if kept <= share && head.date >= oldest_kept(epoch) && !is_ancient(epoch, open) {
+        if Some((epoch, object)) > surplus && head.date >= oldest_kept(epoch) && !is_ancient(epoch, open) {
             break;
         }
-        kept = kept.saturating_sub((piece.len() + PIECE_OVERHEAD) as u64);
         writes.extend(newest.replace((object, head)).map(|(older, _)| (older, Value::ABSENT)));
     }
     let Some((object, head)) = newest else { return };

@@ -174,7 +174,7 @@ impl Home {
         }
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = usize> {
+    pub fn shards(&self) -> impl Iterator<Item = usize> + Clone {
         self.logs.iter().map(|log| log.shard)
     }
 

@@ -35,7 +35,12 @@ impl Partings {
         let Progress { log_start, durable, .. } = progress;
         let closed = self.0.values().filter_map(|parting| parting.closed).min()?;
         let is_clean = has_ended_cleanly(closed.0, durable.0) || cx.planted(Bug::TakeAnyEndForClean);
-        let sources = view.shards.iter().map(|shard| Some(shard.home)).collect();
+        let sources = view
+            .shards
+            .iter()
+            .enumerate()
+            .map(|(shard, it)| Some(vec![((shard, view.shards.len()), it.home)]))
+            .collect();
         (is_clean && reach >= durable).then_some(Plan {
             log_start,
             durable,

@@ -1,7 +1,8 @@
 //! A home's part of recovery: tables as of the last epoch known durable, and the tail's updates beside them.
 //!
 //! It starts from the best table to be had (its own, a copy of another node's, or an empty one) and replays
-//! the log from there. If the number of shards changes, each new shard copies from the old ones that overlap it.
+//! the log from there. Tables [split](Replicas::split) where they lie. If the number of shards changes in any other way,
+//! each new shard copies from the old ones that overlap it.
 //!
 //! An empty table needs the whole log, which takes long. If other shards could serve meanwhile, only its tail is
 //! loaded at first, and it is *rebuilt* in the live view. New updates wait beside it until then.
@@ -10,10 +11,9 @@ use super::decoder::Decoder;
 use super::fetcher::LONGEST_WAIT;
 use crate::context::Context;
 use crate::log::home::Home;
-use crate::log::objects::overlapping;
 use crate::log::replica::{Rebuild, ReplicaState, Replicas};
 use crate::types::Rare;
-use crate::types::messages::{Copied, CopyRequest, Plan, ShardUpdate, ToRoot};
+use crate::types::messages::{Copied, CopyRequest, Plan, ShardUpdate, TableId, ToRoot};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time, wire};
@@ -43,8 +43,8 @@ struct Replay {
 }
 
 struct Copying {
-    /// The old shards still to copy, with who has them; the current one last.
-    sources: Vec<(usize, NodeId)>,
+    /// The tables still to copy, with who has them; the current one last.
+    sources: Vec<(TableId, NodeId)>,
     from: ObjectId,
     asked_at: Option<Time>,
     /// When to ask for the next page or, having asked, to give up.
@@ -53,8 +53,7 @@ struct Copying {
 
 impl Loader {
     pub fn new(cx: &mut Context, view: &View, replicas: &mut Replicas, plan: Plan) -> Option<Loader> {
-        let old_shards = view.previous.as_ref().map_or(0, |recovery_point| recovery_point.history.shards);
-        if plan.sources.len() != old_shards
+        if view.previous.is_some() && plan.sources.len() != view.shards.len()
             || plan.log_start > plan.durable.next()
             || !(plan.durable.0..plan.durable.0 + LONGEST_TAIL).contains(&plan.last.0)
         {
@@ -168,10 +167,9 @@ impl Loader {
         let Some(history) = view.previous.as_ref().map(|recovery_point| &recovery_point.history) else {
             return replicas.reset(cx, shard, shards, ViewTag::of(view), Epoch(0));
         };
-        let (log_id, plan) = (self.log_id(view), &self.plan);
-        let sources: Option<Vec<_>> =
-            overlapping(shard, shards, history.shards).map(|old| Some((old, plan.sources[old]?))).collect();
-        if let Some(own) = replicas.get_mut(shard, shards).filter(|own| own.log_id == history.log_id) {
+        let (log_id, plan) = (history.log_id, &self.plan);
+        let sources = plan.sources[shard].clone().filter(|sources| !sources.is_empty());
+        if let Some(own) = replicas.get_mut(shard, shards).filter(|own| own.log_id == log_id) {
             own.apply(plan.durable);
             let resumes = sources.is_none()
                 && matches!(&own.state, ReplicaState::Rebuilding(rebuild) if rebuild.last <= plan.durable);
@@ -182,7 +180,6 @@ impl Loader {
                 if resumes {
                     cx.reached(Rare::RebuildWentOnInLaterView);
                 }
-                own.log_id = log_id;
                 return;
             }
             cx.reached(Rare::HomeOwnTableNoUse);
@@ -196,25 +193,18 @@ impl Loader {
     fn start_empty(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, shard: usize) {
         cx.reached(Rare::ShardRebuiltFromFragments);
         self.copying.remove(&shard);
-        replicas.reset(cx, shard, view.shards.len(), self.log_id(view), before(self.plan.log_start));
+        let log_id = view.previous.as_ref().map_or(ViewTag::of(view), |previous| previous.history.log_id);
+        replicas.reset(cx, shard, view.shards.len(), log_id, before(self.plan.log_start));
         let rebuild =
             Rebuild { first: self.plan.log_start, last: self.plan.durable, deleted: Default::default() };
         replicas.own(shard, view.shards.len()).state = ReplicaState::Rebuilding(rebuild);
-    }
-
-    /// The log id of the loaded tables. It is the old one if they would serve the old history, should this
-    /// view fail.
-    fn log_id(&self, view: &View) -> ViewTag {
-        let history = view.previous.as_ref().map(|recovery_point| &recovery_point.history);
-        let same = history.filter(|history| history.shards == view.shards.len());
-        same.map_or(ViewTag::of(view), |history| history.log_id)
     }
 
     fn copy(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) -> Time {
         let mut given_up = Vec::new();
         let now = cx.now;
         for (&shard, copying) in self.copying.iter_mut().filter(|(_, copying)| copying.until <= now) {
-            let (old, source) = copying.source();
+            let (table, source) = copying.source();
             if let Some(asked_at) = copying.asked_at {
                 // The page may be behind others on a busy link. But a source that has restarted may keep it busy for good.
                 let timeout = cx.settings.timing.suspect_after;
@@ -223,7 +213,6 @@ impl Loader {
                 given_up.extend((copying.until <= now).then_some(shard));
                 continue;
             }
-            let table = (old, self.plan.sources.len());
             cx.send_now(
                 source,
                 CopyRequest { shard, source: table, from: copying.from, durable: self.plan.durable },
@@ -291,7 +280,7 @@ impl Loader {
 }
 
 impl Copying {
-    fn source(&self) -> (usize, NodeId) {
+    fn source(&self) -> (TableId, NodeId) {
         *self.sources.last().expect("copying ends with its last source")
     }
 }

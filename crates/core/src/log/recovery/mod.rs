@@ -23,6 +23,7 @@ mod loader;
 mod reports;
 pub(super) mod rewrite;
 mod room;
+mod sources;
 mod supplier;
 
 pub(super) use fetcher::run_bytes;
@@ -184,6 +185,7 @@ impl RecoveryCoordinator {
                 unheard: view.members.iter().map(|member| member.id).collect(),
             },
         };
+        history.shards = view.shards.len();
         history.unheard.retain(|&member| !self.reports.has_heard(member));
         let point = RecoveryPoint { members: Vec::new(), first_epoch: carried.next(), history };
         for hub in view.hubs().filter(|_| self.is_clean) {

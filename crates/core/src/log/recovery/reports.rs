@@ -8,6 +8,7 @@
 //! recovery has failed, the next leaves out [whatever it safely can](may_be_durable).
 
 use super::rewrite;
+use super::sources::BestTables;
 use crate::context::Context;
 use crate::log::store::MARKED_FROM;
 use crate::types::Rare;
@@ -248,26 +249,13 @@ impl Reports {
 
     /// The plan, and the needed epochs of which too few fragments were reported.
     fn read_log(&self, view: &View, previous: &RecoveryPoint) -> (Plan, Vec<Span>) {
-        let history = &previous.history;
-        let mut progress = self.progress(previous);
-        let mut tables: Vec<Option<(Epoch, NodeId)>> = vec![None; history.shards];
-        for (&member, report) in &self.reports {
-            for &(shard, through) in report.tables.iter().filter(|&&(shard, _)| shard < history.shards) {
-                // Among equals, prefer a role holder: its link cannot fail without the view ending.
-                let rank = |(through, member)| (through, view.needs(member));
-                if tables[shard].is_none_or(|best| rank(best) < rank((through, member))) {
-                    tables[shard] = Some((through, member));
-                }
-                progress.durable = progress.durable.max(through);
-            }
-        }
+        let (mut progress, tables) = (self.progress(previous), BestTables::among(view, &self.reports));
+        progress.durable = progress.durable.max(tables.durable());
         let (log_start, durable) = (progress.log_start, progress.durable);
-        let sources =
-            tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
         let (last, gaps) = self.extent(previous, &previous.members, progress, 0);
         let is_whole_without = |spare| self.extent(previous, &view.members, progress, spare).1.is_empty();
         let rewrite = rewrite::is_needed(view, previous, log_start, &self.reports, is_whole_without);
-        (Plan { log_start, durable, last, sources: sources.collect(), rewrite }, gaps)
+        (Plan { log_start, durable, last, sources: tables.sources(view, log_start), rewrite }, gaps)
     }
 
     /// By the reports of these members: the last epoch that counts, and the gaps before it, with fragments to `spare`.

@@ -15,11 +15,11 @@ use std::collections::BTreeMap;
 
 /// Whether it can be needed, whatever the members report.
 pub(in crate::log) fn is_possible(view: &View) -> bool {
-    view.previous.as_ref().is_some_and(|previous| is_certain(view, previous) || view.changes_members())
+    view.previous.as_ref().is_some_and(|previous| is_certain(previous) || view.changes_members())
 }
 
-fn is_certain(view: &View, RecoveryPoint { history, .. }: &RecoveryPoint) -> bool {
-    history.format != Format::NEWEST || view.shards.len() != history.shards
+fn is_certain(previous: &RecoveryPoint) -> bool {
+    previous.history.format != Format::NEWEST
 }
 
 /// `is_whole_without` says whether the view's members have reported enough of every epoch that is known to be durable, and
@@ -32,7 +32,7 @@ pub(super) fn is_needed(
     is_whole_without: impl Fn(usize) -> bool,
 ) -> bool {
     let history = &previous.history;
-    if is_certain(view, previous) {
+    if is_certain(previous) {
         return true;
     }
     if !view.changes_members() {

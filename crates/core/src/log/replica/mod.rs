@@ -4,13 +4,16 @@
 //! in any later view with the same log id. Updates beyond that wait beside it, and can be dropped.
 
 mod old_values;
+mod splitting;
 
 use super::batch_bytes;
 use super::objects::{ShardObjects, range_of};
 use crate::context::Context;
 use crate::table::{PREFETCH_GROUP, PackedTable, PageSize, Stored, Table};
 use crate::types::client::Objects;
-use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, ValueRef, Write, WriteRef};
+use crate::types::messages::{
+    CheckpointEntry, Copied, CopyRequest, ShardUpdate, TableId, ValueRef, Write, WriteRef,
+};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::scan::Summary;
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
@@ -18,9 +21,9 @@ use old_values::OldValues;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
-/// By shard and number of shards: while that number changes, a node may hold tables of both kinds.
+/// While the number of shards changes, a node may hold tables of both kinds.
 #[derive(Default)]
-pub(super) struct Replicas(BTreeMap<(usize, usize), Replica>);
+pub(super) struct Replicas(BTreeMap<TableId, Replica>);
 
 pub(super) struct Replica {
     pub objects: ShardObjects,
@@ -56,7 +59,7 @@ pub(super) struct Rebuild {
 /// A copy of a complete table, to be kept in a file.
 #[derive(Serialize, Deserialize)]
 pub(super) struct SavedTable {
-    pub shard: usize,
+    pub id: TableId,
     pub through: Epoch,
     pub objects: PackedTable,
     /// The writes of each epoch that follows `through`. They may have been acknowledged.
@@ -91,7 +94,11 @@ impl Replicas {
     /// Replaces the table with an empty, incomplete one.
     pub fn reset(&mut self, cx: &mut Context, shard: usize, shards: usize, log_id: ViewTag, through: Epoch) {
         let replica = Replica {
-            objects: ShardObjects::new(cx.settings.limits.part_bytes(), cx.settings.appraiser),
+            objects: ShardObjects::new(
+                (shard, shards),
+                cx.settings.limits.part_bytes(),
+                cx.settings.appraiser,
+            ),
             log_id,
             through,
             state: ReplicaState::Copying,
@@ -139,22 +146,21 @@ impl Replicas {
         }
     }
 
-    pub fn tables_of(&self, history: &History) -> Vec<(usize, Epoch)> {
-        let usable = self.0.iter().filter(|&(&(_, shards), replica)| {
-            shards == history.shards && replica.is_complete() && replica.log_id == history.log_id
-        });
-        usable.map(|(&(shard, _), replica)| (shard, replica.through)).collect()
+    pub fn tables_of(&self, history: &History) -> Vec<(TableId, Epoch)> {
+        let usable =
+            self.0.iter().filter(|(_, replica)| replica.is_complete() && replica.log_id == history.log_id);
+        usable.map(|(&id, replica)| (id, replica.through)).collect()
     }
 
     /// The tables that belong to `history`. They share their memory with the originals.
     pub fn save(&self, history: &History) -> Vec<SavedTable> {
-        let saved = self.0.iter().filter_map(|(&(shard, shards), replica)| {
+        let saved = self.0.iter().filter_map(|(&id, replica)| {
             let counts = |epoch| history.view_span_of(epoch).is_some_and(|span| span.tag == replica.source.0);
             // A table that a new log was written from takes that log's id only with its first epoch.
             let is_ours = replica.log_id == history.log_id || counts(replica.through.next());
             let later = replica.pending().take_while(|&(epoch, _)| counts(epoch));
-            (shards == history.shards && replica.is_complete() && is_ours).then(|| SavedTable {
-                shard,
+            (replica.is_complete() && is_ours).then(|| SavedTable {
+                id,
                 through: replica.through,
                 objects: PackedTable::clone(&replica.objects),
                 later: later.map(|(_, update)| update.writes.to_vec()).collect(),

@@ -196,7 +196,7 @@ impl Wreck {
             );
         }
         survey.finish();
-        let mut replay = Merger::new(chosen, survey.progress);
+        let mut replay = Merger::new(chosen, survey.progress, &self.tables);
         let tables = Vec::from_iter(self.tables.iter().map(|saved| replay.offer(saved)));
         let counts = |view| view == chosen.point.history.tag().view || !views.contains(&view);
         let extents = survey.extents.into_iter().filter_map(|(view, extent)| counts(view).then_some(extent));

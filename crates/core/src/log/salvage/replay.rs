@@ -11,12 +11,15 @@ use super::findings::{Gap, SourcePosition};
 use super::lineage::Chosen;
 use crate::log::block;
 use crate::log::fragments::Blocks;
+use crate::log::objects::{overlapping, range_of};
 use crate::log::replica::SavedTable;
 use crate::table::{Map, PackedTable};
 use crate::types::messages::{ShardUpdate, Write};
 use crate::types::recovery_point::{Progress, before};
 use crate::types::{Epoch, Format, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
+
+const MOST_SHARDS: usize = 1 << 12;
 
 pub(super) struct Merger<'a> {
     chosen: &'a Chosen,
@@ -68,12 +71,15 @@ struct Latest {
 }
 
 impl<'a> Merger<'a> {
-    pub fn new(chosen: &'a Chosen, progress: Progress) -> Merger<'a> {
-        Merger {
-            chosen,
-            progress,
-            shards: (0..chosen.point.history.shards).map(|_| ShardSources::default()).collect(),
-        }
+    /// Tables of one log may be of different numbers of shards. It works with shards that divide them all.
+    pub fn new(chosen: &'a Chosen, progress: Progress, saved: &[SavedTables]) -> Merger<'a> {
+        let history = &chosen.point.history;
+        let of_this_log = saved.iter().filter(|saved| saved.recovery_point.history.log_id == history.log_id);
+        let counts = BTreeSet::from_iter(of_this_log.flat_map(|saved| &saved.tables).map(|table| table.id.1));
+        let shards = counts.into_iter().fold(history.shards, |shards, count| {
+            (shards..=MOST_SHARDS).step_by(shards).find(|more| more.is_multiple_of(count)).unwrap_or(shards)
+        });
+        Merger { chosen, progress, shards: (0..shards).map(|_| ShardSources::default()).collect() }
     }
 
     /// Takes the tables that belong to this history.
@@ -85,24 +91,27 @@ impl<'a> Merger<'a> {
         let durable = tables.iter().map(|table| table.through).max().unwrap_or_default();
         let seen = Progress { durable, ..recovery_point.progress() };
         let is_apart = self.chosen.is_apart(lineage, seen, &[theirs.tag()].into());
-        let fits =
-            |table: &SavedTable| !is_apart && theirs.log_id == ours.log_id && table.shard < ours.shards;
+        let shards = self.shards.len();
+        let fits = |&SavedTable { id: (shard, count), .. }: &SavedTable| {
+            !is_apart && theirs.log_id == ours.log_id && shard < count && shards.is_multiple_of(count)
+        };
         // A later view may have used the same numbers for other epochs.
         let shared = self.chosen.last_shared(theirs);
         let counts = |epoch| Some(epoch) <= shared;
         let is_apart = is_apart || tables.iter().any(|table| fits(table) && !counts(table.through));
         let tables = tables.iter().filter(|table| fits(table) && counts(table.through));
         let mut epochs: Option<(u64, u64)> = None;
-        for &SavedTable { shard, through, ref objects, ref later } in tables {
-            let later = (through.next().0..)
-                .map(Epoch)
-                .zip(later.iter().cloned())
-                .take_while(|&(epoch, _)| counts(epoch));
-            let (sources, later) = (&mut self.shards[shard], Vec::from_iter(later));
-            epochs = epochs.max(Some((1, through.0 + later.len() as u64)));
-            sources.writes.extend(later);
-            if sources.table.as_ref().is_none_or(|(best, _)| *best < through) {
-                sources.table = Some((through, objects));
+        for &SavedTable { id: (number, count), through, ref objects, ref later } in tables {
+            let later = (through.next().0..).map(Epoch).zip(later).take_while(|&(epoch, _)| counts(epoch));
+            epochs = epochs.max(Some((1, through.0 + later.clone().count() as u64)));
+            for shard in overlapping(number, count, shards) {
+                let (sources, is_its) =
+                    (&mut self.shards[shard], |it: &&Write| it.object.shard(shards) == shard);
+                let own = |writes: &[Write]| writes.iter().filter(is_its).cloned().collect();
+                sources.writes.extend(later.clone().map(|(epoch, writes)| (epoch, own(writes))));
+                if sources.table.as_ref().is_none_or(|(best, _)| *best < through) {
+                    sources.table = Some((through, objects));
+                }
             }
             self.progress.durable = self.progress.durable.max(through);
         }
@@ -151,12 +160,15 @@ impl<'a> Merger<'a> {
             objects: Map::default(),
         };
         let (mut firsts, mut after_tables) = (Vec::new(), Vec::new());
-        for sources in &mut self.shards {
+        let shards = self.shards.len();
+        for (shard, sources) in self.shards.iter_mut().enumerate() {
             let table = sources.table.take().filter(|_| !log_is_whole);
             after_tables.push(table.map(|(through, _)| through.next()));
             let through = table.map_or(before(log_start), |(through, _)| through);
             let moment = latest.start_of(through.next());
-            for (object, stored) in table.iter().flat_map(|(_, objects)| objects.iter()) {
+            for (object, stored) in
+                table.iter().flat_map(|(_, objects)| objects.within(range_of(shard, shards)))
+            {
                 let value = stored.to_value();
                 latest.show(object, through.next(), &value, watch);
                 latest.note(object, moment, value);

@@ -2,7 +2,7 @@
 //!
 //! Each part is a range of ids and owns its memory. It splits when it is full, and is packed afresh when much of it has been
 //! deleted or has changed its size. So no write and no page takes longer in a larger table, an id is a cursor that stays good
-//! on any node, and a table could be divided at any id by splitting one part.
+//! on any node, and a table is divided at any id by splitting one part.
 //!
 //! Invariant: the parts' starts rise from id 0, and each part holds the objects from its start to the next.
 
@@ -99,9 +99,25 @@ impl PackedTable {
         self.replace(object, Some(NewValue { value, logged: Epoch(0) }), |_, _| false);
     }
 
+    /// Takes the objects from this id on.
+    pub fn split_off(&mut self, from: ObjectId) -> PackedTable {
+        let number = self.number_of(from);
+        let (lower, upper) = self.parts[number].1.cut_at(from);
+        let mut parts = vec![(ObjectId(0), Arc::new(upper))];
+        parts.extend(self.parts.drain(number + 1..));
+        (self.parts[number].1, self.last) = (Arc::new(lower), 0);
+        PackedTable { parts, part_bytes: self.part_bytes, last: 0 }
+    }
+
     /// Part by part, and in no order within each.
     pub fn iter(&self) -> impl Iterator<Item = (ObjectId, Stored<'_>)> {
         self.parts.iter().flat_map(|(_, part)| part.read_all())
+    }
+
+    /// The same, of one range.
+    pub fn within(&self, range: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, Stored<'_>)> {
+        let parts = &self.parts[self.number_of(*range.start())..=self.number_of(*range.end())];
+        parts.iter().flat_map(|(_, part)| part.read_all()).filter(move |(object, _)| range.contains(object))
     }
 
     /// The objects from this id to the end of its part, in no order; and where the next part begins.

@@ -169,6 +169,12 @@ impl Part {
         (Part::of(lower, false), middle, Part::of(upper, false))
     }
 
+    /// Its objects before this id, and the rest.
+    pub fn cut_at(&self, from: ObjectId) -> (Part, Part) {
+        let (lower, upper): (Vec<_>, Vec<_>) = self.iter().partition(|&(object, _)| object < from);
+        (Part::of(&lower, false), Part::of(&upper, false))
+    }
+
     /// The same without its waste. Large values move too: a few that stayed would hold all the pages of their size.
     #[cold]
     pub fn repacked(&self) -> Part {

@@ -60,6 +60,8 @@ pub(crate) enum ControlMessage {
 
     // To the leader.
     Ack(Ack),
+    /// With each of those, once the sender has known of more than a segment's worth. From a hub: the size of all shards.
+    DataBytes(u64),
     /// The answer to a `Heartbeat` from a node with no voter id: please admit me under this one. It repeats
     /// that heartbeat's generation.
     JoinRequest(VoterId, Generation),
@@ -91,6 +93,9 @@ pub(crate) enum ControlMessage {
     /// Over a link that a route goes around: does it work again?
     TestLink,
     LinkWorks,
+    /// From the leader, again and again: a change of members is near, for which each epoch needs a spare disk.
+    FillGaps,
+    HasFilledGaps,
     /// From the leader to a hub: that member of yours waits, and hears nothing from you.
     IsMissedBy(NodeId),
     /// These two go on the data lane, to test it. They carry a connectivity probe's nonce.

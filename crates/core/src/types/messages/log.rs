@@ -178,6 +178,8 @@ pub(crate) enum ToLogServer {
     },
     /// Answers `Needs`: all that it lacks is durable, and it is to repair that.
     Repair(Box<Progress>),
+    /// It is to repair all that it lacks of the durable epochs, though it owes none of them.
+    FillGaps(Box<Progress>),
     /// To a member in a store that has been quiet.
     Ping,
     /// The packs of that tenure have a slice for this member, from this epoch on. It has been sent all earlier ones that
@@ -298,6 +300,9 @@ pub(crate) enum ToRoot {
     Undecodable(u32),
 }
 
+/// Which of how many shards.
+pub(crate) type TableId = (usize, usize);
+
 /// What a node holds once it has sealed all earlier views.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RecoveryReport {
@@ -315,8 +320,8 @@ pub(crate) struct RecoveryReport {
     /// The epochs of the previous recovery point's history that it holds, in runs small enough to fetch at
     /// once.
     pub runs: Vec<Span>,
-    /// The shards of which it has a table, each as of some epoch.
-    pub tables: Vec<(usize, Epoch)>,
+    /// Each as of some epoch.
+    pub tables: Vec<(TableId, Epoch)>,
     /// How many bytes of this view it can store. It says so only if the view may log the state afresh.
     pub room: Option<u64>,
 }
@@ -349,8 +354,8 @@ pub(crate) struct Plan {
     pub durable: Epoch,
     /// The last epoch that counts. Those after `durable` are the *tail*.
     pub last: Epoch,
-    /// For each old shard, who has the best table.
-    pub sources: Vec<Option<NodeId>>,
+    /// For each of the view's shards: the best tables that together have all of it, and who has them.
+    pub sources: Vec<Option<Vec<(TableId, NodeId)>>>,
     /// Whether the whole state is written afresh, which starts a new log id.
     pub rewrite: bool,
 }
@@ -359,8 +364,7 @@ pub(crate) struct Plan {
 pub(crate) struct CopyRequest {
     /// The asker's shard, in this view.
     pub shard: usize,
-    /// The table to copy from: which of how many shards.
-    pub source: (usize, usize),
+    pub source: TableId,
     pub from: ObjectId,
     /// The source may first apply its blocks through this epoch.
     pub durable: Epoch,

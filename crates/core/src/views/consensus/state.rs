@@ -125,16 +125,6 @@ impl ClusterState {
         newest.or(self.recovery_point_before.as_ref())
     }
 
-    /// How many the last recovery point has.
-    pub fn shards(&self) -> Option<usize> {
-        Some(self.last_recovery_point()?.history.shards)
-    }
-
-    /// Whether the newest view has yet to log the state in its own number of shards.
-    pub fn changes_shards(&self) -> bool {
-        self.placement().zip(self.shards()).is_some_and(|(view, shards)| view.shards.len() != shards)
-    }
-
     /// Whether the state has yet to be logged in the newest format.
     pub fn awaits_upgrade(&self) -> bool {
         self.last_recovery_point().is_some_and(|point| point.history.format != Format::NEWEST)

@@ -44,9 +44,13 @@ impl Control {
                 self.absences.hear_heartbeat(cx.node.now, sender, Time(heartbeat.outside_us));
                 self.hearsay = Hearsay::of(cx, &heartbeat, self.state()).or(self.hearsay.take());
                 // What the leader knows of this node may be from its last process.
-                let are_warm = heartbeat.unsound.as_ref().is_some_and(|it| it.standbys_are_warm);
-                let is_warm = self.state().placement().is_some_and(|it| it.id == self.joining.warm_in);
-                self.awaits_standbys &= !(are_warm && is_warm);
+                if let Some(unsound) = heartbeat.unsound.as_ref().filter(|_| !self.standby_wait.is_over) {
+                    let state = &self.joining.log().state;
+                    let is_warm = state.placement().is_some_and(|it| it.id == self.joining.warm_in);
+                    let can_hold = self.joining.condition == Condition::Sound
+                        || !state.placement().is_some_and(|it| it.is_spread());
+                    self.standby_wait.hear(cx, state, unsound.standbys_are_warm && is_warm && can_hold);
+                }
                 let at = heartbeat.at;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
                 if self.joining.has_joined() && self.joining.log().end() >= at {
@@ -78,6 +82,15 @@ impl Control {
             }
             ControlMessage::IsMissedBy(member) if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.missed_by.push(member)
+            }
+            ControlMessage::FillGaps
+                if from == cx.node.me || self.leader(cx.node.me, cx.now) == Some(from) =>
+            {
+                cx.node.has_filled_gaps &= cx.node.now < cx.node.fills_gaps_until;
+                cx.node.fills_gaps_until = cx.node.now + 2 * cx.timeouts.timeout;
+                if cx.node.has_filled_gaps {
+                    cx.send(from, ControlMessage::HasFilledGaps);
+                }
             }
             ControlMessage::LoadGoesOn => self.hear_of_load(cx, from, sender),
             ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {

@@ -15,6 +15,7 @@ use super::leader::Leader;
 use super::loading::Loading;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
+use super::standby_wait::StandbyWait;
 use super::stranded::Stranded;
 use crate::link::HeardHeartbeats;
 use crate::table::Map;
@@ -66,7 +67,7 @@ pub(super) struct Control {
     too_few_work_until: Time,
     hearsay: Option<Hearsay>,
     /// Not after a cold start, when nobody else could take its clients.
-    pub awaits_standbys: bool,
+    pub standby_wait: StandbyWait,
     pub loading: Loading,
     pub missed_by: Vec<NodeId>,
     pub absences: Absences,
@@ -100,7 +101,7 @@ impl Control {
             has_working_majority: false,
             too_few_work_until: Time(0),
             hearsay: None,
-            awaits_standbys: true,
+            standby_wait: StandbyWait::default(),
             loading: Loading::default(),
             missed_by: Vec::new(),
             absences: Absences::default(),
@@ -254,9 +255,11 @@ impl Control {
         };
         self.pump(cx, store);
         if let Some((_, leader)) = &mut self.leader {
-            leader.note_warm(cx.node.me, self.joining.warm_in);
-            self.awaits_standbys =
-                self.awaits_standbys && !leader.standbys_are_warm(&self.joining.log().state);
+            leader.note_tables(cx.node.me, self.joining.warm_in, self.joining.data_bytes.unwrap_or(0));
+            if !self.standby_wait.is_over {
+                let state = &self.joining.log().state;
+                self.standby_wait.hear(cx, state, leader.standbys_are_warm(state));
+            }
         }
         if self.state().is_live() {
             self.loading.note_live_view();

@@ -14,6 +14,7 @@ mod holders;
 mod lag;
 mod majority;
 mod next_members;
+mod preparation;
 mod routes;
 mod sick_nodes;
 mod slow_holders;
@@ -131,6 +132,8 @@ impl Leader {
                     Some(voter_id).filter(|&voter_id| group.state().voter_config.contains(voter_id)),
                 );
             }
+            ControlMessage::DataBytes(bytes) => peer.data_bytes = bytes,
+            ControlMessage::HasFilledGaps => self.view_changer.preparation.hear_of_no_gaps(from),
             ControlMessage::Ping => self.detector.heartbeat_one(cx, group, from),
             ControlMessage::RecoveryPoint(view, recovery_point)
                 if group.state().awaits_recovery_point(view) =>
@@ -207,8 +210,8 @@ impl Leader {
         self.news = true;
     }
 
-    pub fn note_warm(&mut self, me: NodeId, view: ViewId) {
-        self.detector.peers.entry(me).and_modify(|me| me.warm_in = view);
+    pub fn note_tables(&mut self, me: NodeId, warm_in: ViewId, bytes: u64) {
+        self.detector.peers.entry(me).and_modify(|me| (me.warm_in, me.data_bytes) = (warm_in, bytes));
     }
 
     pub fn standbys_are_warm(&self, state: &ClusterState) -> bool {
@@ -290,6 +293,7 @@ impl Leader {
         }
         let state = group.state();
         self.view_changer.probe(cx, state, &self.detector);
+        self.view_changer.preparation.tick(cx, state);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
         let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx) || self.is_sick(cx));
         let successor = successor.or_else(|| self.draw_successor(cx, group));

@@ -10,6 +10,7 @@ use super::fallback::Fallback;
 use super::holders::{holders, needed};
 use super::majority::count_quick;
 use super::next_members::{is_admitted, needs_a_hung_disk, wanted_members};
+use super::preparation::Preparation;
 use super::slow_holders::{self, SlowHolders};
 use crate::types::Rare;
 use crate::types::membership::Member;
@@ -19,7 +20,7 @@ use crate::types::view::{Placement, Reason};
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::consensus::{ClusterEntry, Group};
 use crate::views::context::{ControlContext, Timeouts};
-use crate::views::placement::{PlacementInput, assign};
+use crate::views::placement::{DataSize, PlacementInput, assign};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -49,6 +50,7 @@ pub(super) struct ViewChanger {
     /// Whether a connectivity probe ended at the last look.
     has_probed: bool,
     pub fallback: Fallback,
+    pub preparation: Preparation,
     slow_holders: SlowHolders,
     departures: Departures,
     /// Since when a better view has been possible, and when to look again.
@@ -62,8 +64,6 @@ pub(super) struct ViewChanger {
     change_paused_until: Time,
     /// The stored word of the operator may have lapsed, so the members stay as they are.
     pub awaits_word: bool,
-    /// Whether a view has found no room to log the state in another number of shards.
-    keeps_shards: bool,
 }
 
 impl ViewChanger {
@@ -246,7 +246,8 @@ impl ViewChanger {
     }
 
     fn is_warm(&self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
-        self.live_since.is_some_and(|since| cx.now - since >= WARM_UP * cx.timeouts.calm)
+        let warm_up = if state.placement().is_some_and(Placement::is_spread) { 0 } else { WARM_UP };
+        self.live_since.is_some_and(|since| cx.now - since >= warm_up * cx.timeouts.calm)
             && standbys_are_warm(&detector.peers, state)
     }
 
@@ -280,8 +281,8 @@ impl ViewChanger {
             Some(Reason::DeadLinks)
         } else if self.lacks_room() && members != state.members() {
             Some(Reason::Membership)
-        } else if self.lacks_room() && (had_its_chance || state.changes_shards()) {
-            // Nobody is to blame, and a fallback's smaller k would need more room still. The next view keeps the old shards.
+        } else if self.lacks_room() && had_its_chance {
+            // Nobody is to blame, and a fallback's smaller k would need more room still.
             Some(Reason::Improvement)
         } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
@@ -303,7 +304,7 @@ impl ViewChanger {
             Some(Reason::Feed)
         } else {
             self.improvable_since
-                .filter(|&since| cx.now - since >= cx.timeouts.calm)
+                .filter(|&since| cx.now - since >= cx.timeouts.calm && !self.preparation.is_on(cx))
                 .map(|_| Reason::Improvement)
         }
     }
@@ -347,7 +348,10 @@ impl ViewChanger {
         let is_stuck = needs_a_hung_disk(members, detector);
         let may_interrupt =
             state.is_live() || (next.len() < members.len() || is_stuck) && !state.has_recovery_point();
-        next != members && may_interrupt && (waited || ready == state.joining.len())
+        next != members
+            && may_interrupt
+            && (waited || ready == state.joining.len())
+            && self.preparation.is_done(cx, state, detector, &next)
     }
 
     fn next_members(
@@ -418,7 +422,6 @@ impl ViewChanger {
         if self.change_fails(reason, state, detector) {
             self.change_paused_until = cx.now + CHANGE_PAUSE * cx.timeouts.calm;
         }
-        self.keeps_shards |= self.lacks_room() && state.changes_shards();
         let members = self.next_members(cx, state, detector);
         let placement = self.draft(cx, state, &members, detector, reason)?;
         assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
@@ -482,10 +485,7 @@ impl ViewChanger {
             up: storing,
             leader: cx.node.me,
             last: state.last_placement(),
-            shards: state.shards().filter(|_| reason != Reason::ColdStart),
-            fixed_shards: state
-                .shards()
-                .filter(|_| self.keeps_shards && members.len() == state.members().len()),
+            data: DataSize::new(detector.data_bytes(), settings),
             cell_size: settings.cell_size,
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),

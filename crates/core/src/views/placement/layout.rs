@@ -4,6 +4,7 @@
 //! shard for each group. It has nothing to do with Raft's group.
 
 use crate::types::membership::Member;
+use crate::types::shards::grains;
 use std::time::Duration;
 
 /// A cluster this small is one group, unless its sites are [`FAR`] apart: more hubs would only add hops.
@@ -45,10 +46,14 @@ pub(super) fn groups(
     groups
 }
 
-/// One for each group. But another number than the log `has` takes a rewrite, so that stays until there are over half
-/// as many groups again, or only half as many.
-pub(super) fn shard_count(groups: usize, has: Option<usize>) -> usize {
-    has.filter(|&shards| shards < 2 * groups && 2 * groups <= 3 * shards).unwrap_or(groups)
+/// About one for each group. A cluster that has grown splits the shards that it `has`, if they are far too few. No other
+/// change is worth a pause, since the homes would first have to copy their tables.
+pub(super) fn shard_count(groups: usize, has: usize) -> usize {
+    let splits =
+        (has..2 * groups).filter(|&count| count.is_multiple_of(has) && grains(has).is_multiple_of(count));
+    let are_enough = |shards: &usize| 2 * groups <= 3 * shards;
+    let nearest = splits.filter(are_enough).min_by_key(|count| count.abs_diff(groups));
+    Some(has).filter(are_enough).or(nearest).unwrap_or(groups)
 }
 
 /// Whether a hub for each group would leave most of the cluster's cores idle: a hub is one thread, and a few

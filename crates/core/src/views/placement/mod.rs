@@ -3,15 +3,19 @@
 //! Homes and standbys hold shards in memory, which take long to rebuild, so they are assigned first and move
 //! only when they must. Every home is a hub: when a standby takes over, its group is split between it and the
 //! hub that was there. The other roles hold nothing, and go to whoever has the least to do. In a small
-//! cluster every holder of a role is a hub as well. An operator may state a [`preference`].
+//! cluster every holder of a role is a hub as well. An operator may state a [`preference`]. Large data is [`spread`] over all members.
 
 mod layout;
 mod loads;
 mod preference;
+mod spread;
+
+pub(super) use spread::DataSize;
 
 use crate::types::feed::Feed;
 use crate::types::membership::Member;
 use crate::types::recovery_point::RecoveryPoint;
+use crate::types::shards::{grains, most_shards};
 use crate::types::view::{Cell, Placement, Reason, Shard, View};
 use crate::types::{Incarnation, NodeId, ViewId};
 use layout::{FAR, groups, lacks_hubs, shard_count, split_evenly};
@@ -32,10 +36,7 @@ pub(super) struct PlacementInput<'a> {
     pub up: usize,
     pub leader: NodeId,
     pub last: Option<&'a Placement>,
-    /// How many shards the log has, if keeping them would spare a pause.
-    pub shards: Option<usize>,
-    /// The same, if there is no room for any other number.
-    pub fixed_shards: Option<usize>,
+    pub data: DataSize,
     pub cell_size: Option<usize>,
     pub widest_rtt: Duration,
     pub max_k: Option<usize>,
@@ -50,17 +51,32 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
     let mut groups = groups(table.members, table.cell_size, table.widest_rtt);
     preference::share_out(&mut groups, table.preferred);
     let mut assigner = Assigner::new(table, &groups);
-    let (homes, standbys) = assigner.inherit_shards();
+    let count = count_shards(table, groups.len());
+    // The children of a shard that splits have its home and its standby.
+    let parents = table.last.map(|last| &last.shards).filter(|last| count.is_multiple_of(last.len()));
+    let last =
+        parents.map(|last| Vec::from_iter((0..count).map(|shard| last[shard * last.len() / count].clone())));
+    let spread = spread::is_spread(count, groups.len()).then(|| assigner.spread(count, last.as_deref()));
+    let (homes, standbys) = match &spread {
+        Some((shards, _)) => shards.iter().map(|shard| (Some(shard.home), shard.standby)).unzip(),
+        None => assigner.inherit_shards(count, last.as_deref()),
+    };
     let spares = assigner.inherit_vertices();
     let hubs = assigner.choose_hubs(&homes);
     let homes = house_the_homeless(homes, &hubs);
-    let heirs = assigner.heirs_among(&homes, &standbys, &hubs.concat(), true);
+    let heirs = match spread {
+        Some(_) => Vec::new(),
+        None => assigner.heirs_among(&homes, &standbys, &hubs.concat(), true),
+    };
     heirs.iter().flatten().for_each(|&heir| _ = assigner.give(heir, Duty::Busy));
     let cells = form_cells(&groups, &hubs);
     let (sites, root) = assigner.choose_vertices(&cells, &spares);
-    let loads = Loads::new(&assigner.players, &hubs.concat(), &homes_after(&homes, &heirs, &hubs.concat()));
-    let lopsided = loads.are_lopsided() || heirs.iter().any(Option::is_some);
-    let shards = assigner.choose_standbys(&homes, standbys, &heirs, loads);
+    let (shards, lopsided) = spread.unwrap_or_else(|| {
+        let hubs = hubs.concat();
+        let loads = Loads::new(&assigner.players, &hubs, &homes_after(&homes, &heirs, &hubs));
+        let lopsided = loads.are_lopsided() || heirs.iter().any(Option::is_some);
+        (assigner.choose_standbys(&homes, standbys, &heirs, loads), lopsided)
+    });
     let mut placement = Placement {
         id: table.id,
         cells: cells.into_iter().map(|(_, cell)| cell).collect(),
@@ -78,6 +94,22 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
         assigner.make_holders_hubs(&mut placement, &groups);
     }
     placement
+}
+
+fn count_shards(table: &PlacementInput, groups: usize) -> usize {
+    let Some(last) = table.last.filter(|last| last.shards.len() <= most_shards(table.members.len())) else {
+        return groups;
+    };
+    let has = last.shards.len();
+    match table.reason {
+        Reason::Improvement
+            if spread::is_spread(grains(has), groups) && spread::is_due(table, &last.shards) =>
+        {
+            grains(has)
+        }
+        Reason::ColdStart if !spread::is_spread(has, groups) => groups,
+        _ => shard_count(groups, has),
+    }
 }
 
 /// Part of the margin over f goes to coding, and the rest is slack for members that fail or lag: a third of
@@ -192,45 +224,45 @@ impl<'a> Assigner<'a> {
         self.players.contains_key(&node) && held_as == self.table.eligible.get(&node)
     }
 
-    /// Each shard's home and standby, as far as they survive. A standby whose home is gone takes its place.
-    fn inherit_shards(&mut self) -> (Vec<Option<NodeId>>, Vec<Option<NodeId>>) {
-        let count = self.table.fixed_shards.unwrap_or(shard_count(self.group_roles.len(), self.table.shards));
-        let Some(last) = self.table.last.filter(|last| last.shards.len() == count) else {
+    /// Those of its home and its standby that survive. A standby whose home is gone takes its place.
+    fn survivors(&self, shard: &Shard) -> [Option<NodeId>; 2] {
+        // A standby that restarts while its home serves soon has the table again.
+        let is_warm = |&standby: &NodeId| {
+            self.survives(standby)
+                || self.players.contains_key(&standby) && self.table.reason != Reason::ColdStart
+        };
+        let home = Some(shard.home).filter(|&home| self.survives(home));
+        let mut survivors = home.into_iter().chain(shard.standby.filter(is_warm));
+        [survivors.next(), survivors.next()]
+    }
+
+    /// Each shard's home and standby, as far as they survive.
+    fn inherit_shards(
+        &mut self,
+        count: usize,
+        shards: Option<&[Shard]>,
+    ) -> (Vec<Option<NodeId>>, Vec<Option<NodeId>>) {
+        let Some((last, shards)) = self.table.last.zip(shards) else {
             return (vec![None; count], vec![None; count]);
         };
         let hubs: Vec<NodeId> = last.cells.iter().map(|cell| cell.hub).collect();
-        let homes: Vec<NodeId> = last.shards.iter().map(|shard| shard.home).collect();
-        let standing_by = Vec::from_iter(last.shards.iter().map(|shard| shard.standby));
+        let homes: Vec<NodeId> = shards.iter().map(|shard| shard.home).collect();
+        let standing_by = Vec::from_iter(shards.iter().map(|shard| shard.standby));
         let heirs = self.heirs_among(&homes, &standing_by, &hubs, false);
         let mut loads = Loads::new(&self.players, &hubs, &homes_after(&homes, &heirs, &hubs));
-        let mut inherit = |(shard, heir): (&Shard, Option<NodeId>)| {
-            // A standby that restarts while its home serves soon has the table again.
-            let is_warm = |&standby: &NodeId| {
-                self.survives(standby)
-                    || self.players.contains_key(&standby) && self.table.reason != Reason::ColdStart
-            };
-            let home = Some(shard.home).filter(|&home| self.survives(home));
-            let mut survivors = home.into_iter().chain(shard.standby.filter(is_warm));
-            match (survivors.next(), survivors.next()) {
-                (Some(home), Some(standby)) if heir.is_some() => {
-                    if self.table.rebalance && self.survives(standby) {
-                        (heir, None)
-                    } else {
-                        (Some(home), heir)
-                    }
-                }
-                (Some(home), Some(standby)) if self.table.rebalance && loads.shift(home, standby) => {
-                    (Some(standby), Some(home))
-                }
-                (Some(home), Some(standby))
-                    if self.players[&home].domain == self.players[&standby].domain =>
-                {
-                    (Some(home), None)
-                }
-                pair => pair,
+        let mut inherit = |(shard, heir): (&Shard, Option<NodeId>)| match self.survivors(shard).into() {
+            (Some(home), Some(standby)) if heir.is_some() => {
+                if self.table.rebalance && self.survives(standby) { (heir, None) } else { (Some(home), heir) }
             }
+            (Some(home), Some(standby)) if self.table.rebalance && loads.shift(home, standby) => {
+                (Some(standby), Some(home))
+            }
+            (Some(home), Some(standby)) if self.players[&home].domain == self.players[&standby].domain => {
+                (Some(home), None)
+            }
+            pair => pair,
         };
-        let (homes, standbys): (Vec<_>, Vec<_>) = last.shards.iter().zip(heirs).map(&mut inherit).unzip();
+        let (homes, standbys): (Vec<_>, Vec<_>) = shards.iter().zip(heirs).map(&mut inherit).unzip();
         homes.iter().flatten().for_each(|&node| _ = self.give(node, Duty::Busy));
         standbys.iter().flatten().for_each(|&node| _ = self.give(node, Duty::Standby));
         (homes, standbys)
@@ -392,6 +424,7 @@ impl Placement {
         };
         let standbys = |placement: &Placement| placement.shards.iter().filter_map(worth).sum::<usize>();
         self.k >= 2 * old.k
+            || self.spreads_better(old)
             || self.cells.len() > old.cells.len()
             || standbys(self) > standbys(old)
             || self.suits_better(old, preferred)

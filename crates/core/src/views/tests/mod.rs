@@ -10,3 +10,4 @@ mod membership;
 mod old_logs;
 mod placement;
 mod preference;
+mod spreading;

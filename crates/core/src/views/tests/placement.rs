@@ -29,8 +29,7 @@ fn assign_apart(
     let up = members.iter().filter(|member| !down.contains(&member.id));
     let eligible: std::collections::BTreeMap<_, _> = up.map(|member| (member.id, Incarnation(1))).collect();
     let assigned = assign(&PlacementInput {
-        shards: None,
-        fixed_shards: None,
+        data: Default::default(),
         id: ViewId(1),
         members,
         eligible: &eligible,

@@ -24,8 +24,7 @@ impl Cluster {
         let up = self.members.iter().filter(|member| !self.down.contains(&member.id));
         let eligible = BTreeMap::from_iter(up.map(|member| (member.id, Incarnation(1))));
         let assigned = assign(&PlacementInput {
-            shards: None,
-            fixed_shards: None,
+            data: Default::default(),
             id: ViewId(1),
             members: &self.members,
             eligible: &eligible,

@@ -79,6 +79,7 @@ pub(super) struct Peer {
     pub waits_in_vain: bool,
     pub only_reads_hang: bool,
     pub warm_in: ViewId,
+    pub data_bytes: u64,
     /// As its last answer said. A request to join does not say.
     pub condition: Option<Condition>,
 }
@@ -171,6 +172,8 @@ impl Peer {
             rank: self.rank,
             prefers_roles: self.prefers_roles,
             speed: self.speed,
+            warm_in: if self.identity == Some(identity) { self.warm_in } else { ViewId(0) },
+            data_bytes: if self.identity == Some(identity) { self.data_bytes } else { 0 },
             ..Peer::default()
         };
         news

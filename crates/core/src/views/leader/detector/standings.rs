@@ -1,6 +1,6 @@
 //! What the leader tells everybody of the members, for those who wonder whether another node may stop.
 
-use super::Peer;
+use super::{FailureDetector, Peer};
 use crate::types::NodeId;
 use crate::types::messages::{ClusterState, Unsound};
 use std::collections::BTreeMap;
@@ -29,4 +29,11 @@ pub(in crate::views::leader) fn standbys_are_warm(
         let mut standbys = view.shards.iter().filter_map(|shard| peers.get(&shard.standby?));
         standbys.all(|peer| peer.is_down() || peer.warm_in == view.id)
     })
+}
+
+impl FailureDetector {
+    /// The size of all shards, as the hubs last said.
+    pub fn data_bytes(&self) -> u64 {
+        self.peers.values().filter(|peer| !peer.is_down()).map(|peer| peer.data_bytes).max().unwrap_or(0)
+    }
 }

@@ -1,0 +1,51 @@
+# Spreading: large data splits where it lies, and is dealt out over the members
+
+**Decision.** Once the data is over 512 MiB, its shards split into 48, each at its home and its standby, with no rewrite of the log. Their tables then move to *places* on a ring of the members, so that each of N holds 2/N.
+The code is `views/placement/spread.rs` and `log/replica/splitting.rs`.
+
+## The problem
+The number of shards followed the racks, so up to eight nodes had one home, which held everything. More nodes added no room, and a lost home and standby stopped all commits, for 13 to 19 s at 3 GB.
+Any other number of shards logged all the data afresh while commits waited.
+
+## No rewrite
+Blocks name no shards, so that rewrite was needless. A table is a range of ids as of a durable epoch, and is good in any later view of its log. So:
+- Reports name each table with its number of shards, and the root covers each new shard with whichever there are. A view that splits and then fails leaves nothing to undo.
+- A salvage works with shards that divide all those of the tables that it is given.
+- A cluster that outgrows its shards splits them too, and one that shrinks keeps them. Only a cold start, or a number that has no fitting multiple, still copies or rebuilds.
+
+## Splitting
+The packed table is cut by repacking one part. The census was the obstacle: it has totals, and a B-tree of all keys that expire.
+
+| Option | Verdict |
+|---|---|
+| Walk the objects | Not built. Appraising one takes about 120 ns, so a second for 8 million. An upgrade meets all its data in one shard |
+| Double the shards as the data grows | Not built. Each step would be such a walk, and nothing needs more shards than the balance does |
+| 48 shards from the start | Small data would pay for 48 updates in each epoch |
+| **Count each future shard, or *grain*, apart from the start** | Chosen. An overwrite of the same size counts nothing anyway |
+
+Two tables of 48 are a 24th, so 48 is the least that keeps each of 24 nodes under 2.5/N. A home weighs its pieces of the feed together, since a 48th of its room may be less than one message.
+
+## Places
+| Option | Verdict |
+|---|---|
+| A home for each GB, up to 24 | The first design. At 1 GB one pair would still hold it all |
+| Every node a home, and the standby of others | Not built. It has twice the hubs, and every failure ends the view |
+| Move tables greedily, from the fullest to the emptiest | Not built. It moves the least, but soon uses every pair of nodes, and scatters a home's shards, so that a scan takes 48 hops |
+| **Deal all homes and then all standbys to a ring** | Chosen. Opposite nodes are in other racks. There are N/2 pairs, or N if that is odd. A change of members moves up to half of the tables, but it logs all the data once anyway |
+
+A view can keep either table of a shard, and replace the other. So any shard is in place after three. Each waits until all standbys are warm, and one calm period.
+The ring ignores who is down. A lost node's tables go to the emptiest nodes, and come back.
+
+The memory limit counts a node's standby tables too, or the middle node of an odd ring could hold twice the limit. A standby out of its place may fill five eighths of the limit, and is dropped at six. Otherwise a failure would have writes refused.
+
+## What we got wrong
+- A standby learns only with the next epoch that one is durable. So after a deletion, a hub that counted its standby tables was still full. Three of the first 1,200 random runs showed it. It now applies them up to its own watermark.
+- The leader forgot at each tick whether its own standby tables were warm. So no shard had ever moved while the leader was a standby, which in a small cluster it now mostly is.
+
+## Measured
+
+## What is left
+- Shards never merge, and a home's standby is cold while it moves.
+- A lost home and standby still cost reading the whole log.
+- With several sites, the homes are in the first half of them.
+- A hub's credit, and [partial partitions](bugs/1219-partial-partition-puts-all-on-the-leader.md), know nothing of the ring.
