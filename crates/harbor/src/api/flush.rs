@@ -1,7 +1,8 @@
 //! Deletes all of the user's keys, those of one database, or all Redis scripts, at what every client takes for one moment.
 //!
-//! That is far too much for one transaction, so a flush [shuts clients out](crate::api::restore_check) as a restore does.
-//! But they wait, and are not refused, since a flush ends by itself.
+//! That is far too much for one transaction, so a flush has every transaction [read a marker](crate::api::restore_check), as a
+//! restore does. Those that find it there see none of its keys, and give what they write a mark by which it is spared.
+//! Only listings wait until the keys have been removed.
 //!
 //! Invariant: no key is deleted before the marker says [`Phase::Flushing`], and then it stays until all are gone. So that
 //! write is the commit point. If the flush's own node fails, the root [settles](settle) it. `journal/flushing.md` has the reasons.
@@ -13,7 +14,6 @@ use super::scan::Listing;
 use super::shutting_out::announce;
 use crate::body::Tx;
 use crate::encoding::database::Database;
-use crate::encoding::envelope::Kind;
 use crate::encoding::keys::{Key, unless_spoiled};
 use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
@@ -128,16 +128,13 @@ fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
     let mut next = Some(0);
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, PAGE, Listing::Everything)?;
-        let keys = page
-            .entries
-            .into_iter()
-            .filter(|it| flushing.phase.dooms(it.as_key()) && it.envelope.kind != Kind::Placeholder);
+        let keys = page.entries.into_iter().filter(|it| flushing.has_deleted(it.as_key(), it.envelope));
         in_batches(&Vec::from_iter(keys.map(|entry| entry.key)), |batch| {
             ending(harbor, Mode::Read).writes(&batch).run(move |tx| {
                 if read_any_marker(tx)? != Some(flushing) {
                     return Err(Error::RestoreEnded);
                 }
-                batch.iter().map(|key| delete(tx, Key::plain(key))).collect()
+                batch.iter().map(|key| delete(tx, flushing, Key::plain(key))).collect()
             })
         })?;
         next = page.cursor;
@@ -145,8 +142,11 @@ fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
     ending(harbor, Mode::Write).run(move |tx| remove(tx, flushing))
 }
 
-fn delete(tx: &mut Tx, key: Key) -> Result<()> {
+fn delete(tx: &mut Tx, flushing: Marker, key: Key) -> Result<()> {
     let stored = unless_spoiled(tx.read(key, Mode::Write))?;
+    if stored.as_ref().is_some_and(|&(envelope, _)| !flushing.has_deleted(key, envelope)) {
+        return Ok(());
+    }
     if let Some(id) = stored.and_then(|(envelope, value)| id_of(envelope.kind, &value)) {
         garbage::add_collection(tx, id)?;
     }
@@ -164,11 +164,21 @@ mod tests {
         (harbor, dir)
     }
 
+    /// Transactions are held up from now on.
+    fn about_to_commit(harbor: &Harbor) -> Marker {
+        close(harbor, &Cancel::new()).inspect(|_| announce(harbor).unwrap()).unwrap()
+    }
+
+    fn go_through_with(harbor: &Harbor, closing: Marker) {
+        _ = finish(harbor, commit(harbor, closing, Flushed::Keys, &Cancel::new(), || Ok(())).unwrap());
+    }
+
     fn half_done(harbor: &Harbor) -> Marker {
-        let closing = close(harbor, &Cancel::new()).unwrap();
-        announce(harbor).unwrap();
-        let flushing = commit(harbor, closing, Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
-        Marker::transaction(harbor, Mode::Read).run(|tx| delete(tx, Key::plain(&"north"))).unwrap();
+        let flushing =
+            commit(harbor, about_to_commit(harbor), Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
+        Marker::transaction(harbor, Mode::Read)
+            .run(move |tx| delete(tx, flushing, Key::plain(&"north")))
+            .unwrap();
         flushing
     }
 
@@ -178,6 +188,52 @@ mod tests {
             assert!(began.elapsed().as_secs() < 60);
             std::thread::yield_now();
         }
+    }
+
+    #[test]
+    fn transactions_go_on_while_a_flush_removes_keys_and_it_spares_what_they_write() {
+        let (harbor, _dir) = with_keys();
+        let crane = |number: u32| crate::Map::<u32, String>::new(format!("crane {number}"));
+        let fill = move |tx: &mut Tx, number, keys: std::ops::Range<u32>| {
+            keys.into_iter().try_for_each(|key| crane(number).insert(tx, &key, &"cargo".repeat(40)).map(drop))
+        };
+        harbor
+            .atomically(move |tx| fill(tx, 1, 0..500).and(fill(tx, 2, 0..500)).and(tx.set_raw("east", "old")))
+            .unwrap();
+        harbor.admin().watch("").unwrap();
+        let mut commits = harbor.changes("", harbor.feed_position().unwrap());
+        let flushing = half_done(&harbor);
+        let seen = harbor.atomically(move |tx| {
+            let seen = (tx.get_raw("south")?, crane(1).len(tx)?, read_any_marker(tx)?);
+            fill(tx, 1, 500..900).and(tx.set_raw("south", "new")).map(|()| seen)
+        });
+        assert_eq!(seen.unwrap(), (None, 0, Some(flushing)));
+        let state = move |tx: &mut Tx| {
+            Ok((
+                tx.get_raw("south")?.is_some(),
+                tx.get_raw("east")?.is_some(),
+                crane(1).len(tx)?,
+                crane(2).len(tx)?,
+            ))
+        };
+        assert_eq!(harbor.atomically(state).unwrap(), (true, false, 400, 0));
+        _ = finish(&harbor, flushing);
+        assert_eq!(
+            (harbor.atomically(state).unwrap(), harbor.count_keys().unwrap()),
+            ((true, false, 400, 0), 2)
+        );
+        harbor.atomically(|tx| tx.set_raw("west", "last")).unwrap();
+        let mut next_keys = || {
+            let changes = commits.next().unwrap().unwrap().changes;
+            std::collections::BTreeSet::from_iter(
+                changes.iter().map(|it| it.key().unwrap_or(b"all").to_vec()),
+            )
+        };
+        for keys in [&["all"][..], &["crane 1", "south"], &["west"]] {
+            assert!(next_keys().iter().eq(keys.iter().map(|key| key.as_bytes())));
+        }
+        flush(&harbor, Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
+        assert_eq!(harbor.count_keys().unwrap(), 0, "one flush spares what another did");
     }
 
     #[test]
@@ -210,7 +266,7 @@ mod tests {
     }
 
     #[test]
-    fn transactions_and_listings_wait_for_a_flush_that_was_left_and_its_late_steps_delete_nothing() {
+    fn listings_wait_for_a_flush_that_was_left_and_its_late_steps_delete_nothing() {
         let (harbor, _dir) = with_keys();
         let flushing = half_done(&harbor);
         let reader = harbor.transaction().reads(["south"]).run_async(|tx| tx.get_raw("south"));
@@ -237,13 +293,13 @@ mod tests {
     #[test]
     fn the_outage_ends_with_the_flush_though_a_transaction_waits_on() {
         let (harbor, _dir) = with_keys();
-        let (flushing, (tell, has_run)) = (half_done(&harbor), std::sync::mpsc::channel());
+        let (closing, (tell, has_run)) = (about_to_commit(&harbor), std::sync::mpsc::channel());
         let _worker = harbor.transaction().run_async(move |tx| {
             _ = tell.send(());
             tx.get_raw("job")?.map_or_else(|| tx.retry(), Ok)
         });
         wait_until_held(&harbor);
-        _ = finish(&harbor, flushing);
+        go_through_with(&harbor, closing);
         has_run.recv().unwrap();
         assert!(!harbor.node().restore_check.holds_any());
     }
@@ -261,11 +317,10 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_stops_in_a_flush_ends_it_and_then_its_open_transactions() {
+    fn a_node_that_stops_in_a_flush_ends_its_open_transactions() {
         let (harbor, _dir) = with_keys();
         half_done(&harbor);
         let writes = Vec::from_iter((0..20).map(|number| write(&harbor, format!("berth {number}"))));
-        wait_until_held(&harbor);
         harbor.shutdown().unwrap();
         writes.into_iter().for_each(|write| write.wait().unwrap());
     }
@@ -317,12 +372,12 @@ mod tests {
     #[test]
     fn a_write_that_a_flush_holds_up_goes_on_though_it_is_dropped_or_cancelled() {
         let (harbor, _dir) = with_keys();
-        let flushing = half_done(&harbor);
+        let closing = about_to_commit(&harbor);
         let (dropped, cancelled) = (write(&harbor, "east".into()), write(&harbor, "west".into()));
         wait_until_suspended(&harbor, 2);
         drop(dropped);
         cancelled.cancel();
-        _ = finish(&harbor, flushing);
+        go_through_with(&harbor, closing);
         cancelled.wait().unwrap();
         let patient = harbor.transaction().timeout(std::time::Duration::from_secs(60));
         patient.run(|tx| tx.get_raw("east")?.map_or_else(|| tx.retry(), Ok)).unwrap();
@@ -331,14 +386,14 @@ mod tests {
     #[test]
     fn those_who_are_held_up_go_on_though_the_first_has_left() {
         let ((harbor, _dir), cancel) = (with_keys(), Cancel::new());
-        let flushing = half_done(&harbor);
+        let closing = about_to_commit(&harbor);
         let first = harbor.transaction().withdraw_with(&cancel).run_async(|tx| tx.get_raw("south"));
         wait_until_suspended(&harbor, 1);
         let second = write(&harbor, "east".into());
         wait_until_suspended(&harbor, 2);
         cancel.cancel();
         assert!(matches!(first.wait(), Err(Error::Cancelled)));
-        _ = finish(&harbor, flushing);
+        go_through_with(&harbor, closing);
         second.wait().unwrap();
     }
 
@@ -390,7 +445,7 @@ mod tests {
     #[test]
     fn pinned_transactions_go_on_after_some_have_waited_for_a_flush() {
         let (harbor, _dir) = with_keys();
-        half_done(&harbor);
+        let closing = about_to_commit(&harbor);
         let (tell, told) = std::sync::mpsc::channel();
         let submit = || {
             let tell = tell.clone();
@@ -399,7 +454,8 @@ mod tests {
         let outcome = || told.recv_timeout(std::time::Duration::from_secs(30)).unwrap().unwrap();
         submit();
         submit();
-        // The root finishes it seconds later.
+        wait_until_held(&harbor);
+        go_through_with(&harbor, closing);
         assert_eq!([outcome(), outcome()], [None, None]);
         submit();
         assert_eq!(outcome(), None);

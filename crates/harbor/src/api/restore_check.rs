@@ -64,9 +64,13 @@ pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<Marker>> {
     }
 }
 
-/// The same, but a flush only holds the transaction up: its body has not asked to wait.
+/// Returns the marker of a flush that has committed. One that is about to holds the transaction up: its body has not asked to wait.
 pub(super) fn read_marker_for_client(tx: &mut Tx) -> Result<Option<Marker>> {
-    read_marker(tx).map_err(|error| if matches!(error, Error::Retry) { tx.hold_up() } else { error })
+    match read_any_marker(tx)? {
+        Some(marker) if !marker.is_flush() => Err(Error::Restoring),
+        Some(marker) if !marker.is_deleting() => Err(tx.hold_up()),
+        marker => Ok(marker),
+    }
 }
 
 pub(crate) fn read_any_marker(tx: &mut Tx) -> Result<Option<Marker>> {

@@ -5,7 +5,7 @@ use super::batches::in_batches;
 use super::handle::Harbor;
 use super::own_keys::OWN_KEYS;
 use super::receipts::is_spoiled_list;
-use super::restore_check::MARKER;
+use super::restore_check::{MARKER, read_marker};
 use crate::body::appraisal::is_listed;
 use crate::body::nesting;
 use crate::body::stack::with_room;
@@ -210,6 +210,11 @@ impl Harbor {
         loop {
             let alert = check.alert();
             self.check_for_restore(Duration::MAX)?;
+            if !check.has_passed() {
+                // The homes may still hold the keys of a flush.
+                Marker::transaction(self, Mode::Read).run(read_marker)?;
+                continue;
+            }
             let page = self.ask_for_page(&scan, count)?;
             // A question outlasts its view, so the answer may be from the middle of a restore.
             if !alert.is_raised()

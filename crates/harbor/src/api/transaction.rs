@@ -17,7 +17,7 @@ use harbor_core::ObjectId;
 use harbor_core::client::{
     Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
 };
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -299,6 +299,8 @@ impl<'a> Transaction<'a> {
         let alert = (!self.is_exempt).then(|| check.alert());
         let on_pass = (!self.is_exempt && !check.has_passed()).then(|| check.begin());
         let reads_marker = on_pass.is_some();
+        let met_flush = reads_marker.then(Arc::<AtomicBool>::default);
+        let on_pass = on_pass.zip(met_flush.clone());
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
@@ -347,14 +349,15 @@ impl<'a> Transaction<'a> {
                         Ok(_) => *held.lock() = None,
                         Err(_) => {}
                     }
-                    marker?.map_or(Ok(()), |_| Err(Error::Restoring))
+                    met_flush.iter().for_each(|met| _ = met.fetch_or(matches!(marker, Ok(Some(_))), Relaxed));
+                    marker
                 };
                 tx.at_one_moment(&losses, |tx| {
                     // It may have waited for long, and a restore may have begun since it was submitted.
                     let is_alerted = || alert.as_ref().is_some_and(Alert::is_raised);
                     let late = usize::from(!reads_marker && is_alerted());
                     if reads_marker || late > 0 {
-                        check_marker(tx)?;
+                        tx.flush = check_marker(tx)?;
                     }
                     (tx.most_keys, tx.may_read_more_keys) = (most_objects + late, may_read_more_keys);
                     tx.body_type = std::any::Any::type_id(&body);
@@ -363,8 +366,8 @@ impl<'a> Transaction<'a> {
                     let result = tx.with_patience(waits_until, hidden + late, &body);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
-                    if is_alerted() {
-                        check_marker(tx)?;
+                    if is_alerted() && check_marker(tx)? != tx.flush {
+                        return tx.start_over();
                     }
                     let value = result?;
                     tx.check_written_bytes()?;
@@ -375,7 +378,8 @@ impl<'a> Transaction<'a> {
                 })
             }),
             done: Box::new(move |outcome: Outcome, trace| {
-                on_pass.filter(|_| outcome.is_ok()).into_iter().for_each(|pass| pass());
+                let on_pass = on_pass.filter(|(_, met_flush)| outcome.is_ok() && !met_flush.load(Relaxed));
+                on_pass.into_iter().for_each(|(pass, _)| pass());
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),
         };
@@ -438,7 +442,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
                     return body(tx);
                 }
                 // A restore may have yet to write the receipt.
-                Err(read_marker_for_client(tx)?.map_or(Failure::TooLarge.into(), |_| Error::Restoring))
+                read_marker_for_client(tx).and(Err(Failure::TooLarge.into()))
             }),
             done: Box::new(move |outcome, _| done(outcome, trace)),
         });

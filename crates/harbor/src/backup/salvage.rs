@@ -230,22 +230,27 @@ fn entries_of(
     objects: impl Iterator<Item = ((ObjectId, Value), Moment)>,
     has_gaps: bool,
 ) -> Result<(Vec<DatedEntry>, Option<Moment>)> {
-    let (mut entries, mut of_bucket, mut phase) = (Vec::new(), Vec::new(), None);
+    let (mut entries, mut of_bucket, mut marker, mut marks) = (Vec::new(), Vec::new(), None, Vec::new());
     let mut marked_until = Moment::default();
     let markers_object = hasher.id(MARKER);
     for ((object, mut bucket), moment) in objects {
         if object == markers_object
             && let Ok(Some((_, place))) = keys::find(&bucket, MARKER)
         {
-            phase = Marker::decode(&bucket[place]).map(|marker| marker.phase);
+            marker = Marker::decode(&bucket[place]);
             (bucket, marked_until) = (hasher.replace(&bucket, MARKER, None)?, moment);
         }
         Listing::Backup.add_entries(hasher, object, &bucket, &mut of_bucket)?;
+        let mark_of = |entry: &Entry| keys::find(&bucket, entry.as_key()).ok()??.0.mark;
+        marks.extend(of_bucket.iter().map(mark_of));
         entries.extend(of_bucket.drain(..).map(|entry| (entry, moment)));
     }
     // A flush that has committed has deleted them all. But it may have ended in a gap, and not touched what came after.
+    let (phase, mut marks) = (marker.map(|marker| marker.phase), marks.into_iter());
     let flushed = entries.extract_if(.., |(entry, moment)| {
-        phase.is_some_and(|phase| phase.dooms(entry.as_key())) && (!has_gaps || *moment <= marked_until)
+        let envelope = Envelope { mark: marks.next().flatten(), ..entry.envelope };
+        marker.is_some_and(|marker| marker.has_deleted(entry.as_key(), envelope))
+            && (!has_gaps || *moment <= marked_until)
     });
     let collections =
         BTreeSet::from_iter(flushed.filter_map(|(entry, _)| id_of(entry.envelope.kind, &entry.value)));

@@ -29,7 +29,11 @@ pub(crate) fn describe(watched: &Prefixes, held: &Objects, writes: &[(ObjectId, 
     });
     let matters = |key: Key| key == MARKER || key.is_in(Database::SHARED) && watched.cover(key.name);
     let entries = SmallVec::<[_; 4]>::from_iter(buckets.clone().flat_map(|it| entries_of(it, matters)));
-    if entries.iter().any(|(key, sides)| *key == MARKER && describe_marker(sides, notes)) {
+    let markers = entries
+        .iter()
+        .find(|(key, _)| *key == MARKER)
+        .map_or([None; 2], |(_, sides)| sides.each_ref().map(|side| Marker::decode(&side.as_ref()?.1)));
+    if describe_marker(markers, notes) {
         return;
     }
     let parts = LazyCell::new(|| {
@@ -42,7 +46,9 @@ pub(crate) fn describe(watched: &Prefixes, held: &Objects, writes: &[(ObjectId, 
     });
     let mut body = Vec::new();
     for (key, sides) in entries.into_iter().filter(|(key, _)| !key.hidden) {
-        let [old, new] = sides.map(|it| it.filter(|(envelope, _)| envelope.has_value()));
+        let is_flushed = |envelope| markers[0].is_some_and(|marker| marker.has_deleted(key, envelope));
+        let [old, new] =
+            sides.map(|it| it.filter(|&(envelope, _)| envelope.has_value() && !is_flushed(envelope)));
         describe_key(
             &old,
             &new,
@@ -71,9 +77,8 @@ fn entries_of<'a>(buckets: [&'a Value; 2], matters: impl Fn(Key) -> bool) -> Sma
     found
 }
 
-/// A flush and a restore are each many transactions, and one note. Returns whether this transaction is of such a one.
-fn describe_marker(sides: &[Side; 2], notes: &mut Notes) -> bool {
-    let markers = sides.each_ref().map(|side| Marker::decode(&side.as_ref()?.1));
+/// A flush and a restore are each many transactions, and one note. Returns whether this transaction is of a restore.
+fn describe_marker(markers: [Option<Marker>; 2], notes: &mut Notes) -> bool {
     let clears = markers.map(|it| it.is_some_and(|marker| marker.phase.dooms(Key::plain(""))));
     let has_begun = |marker: Marker| !matches!(marker.phase, Phase::Closing | Phase::ClosingToClear);
     let restores = markers.map(|it| it.is_some_and(|marker| !marker.is_flush() && has_begun(marker)));
@@ -84,7 +89,7 @@ fn describe_marker(sides: &[Side; 2], notes: &mut Notes) -> bool {
     if restores[0] != restores[1] {
         notes.add(NoteSubject::Unknown, &[]);
     }
-    clears.contains(&true) || restores.contains(&true)
+    restores.contains(&true)
 }
 
 /// Gives the notes that make `new` of `old`.

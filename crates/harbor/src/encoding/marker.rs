@@ -1,6 +1,7 @@
 //! What a cluster stores while a restore or a [flush](crate::api::flush) is unfinished.
 
 use super::database::Database;
+use super::envelope::{Envelope, Kind};
 use super::keys::{Key, REDIS_SCRIPTS};
 
 /// Its value is a [`Marker`]. Any other value stands for no restore.
@@ -30,7 +31,7 @@ pub(crate) enum Phase {
     Aborting,
     /// Clients may still be served, and the flush may yet be given up.
     ClosingToFlush,
-    /// All of the user's keys count as deleted.
+    /// All of the user's keys count as deleted, but for those that it [spares](Marker::spares).
     Flushing,
     /// All Redis scripts do.
     FlushingScripts,
@@ -43,7 +44,7 @@ pub(crate) enum Phase {
 }
 
 impl Phase {
-    /// Whether this key counts as deleted.
+    /// Whether this key counts as deleted, unless it is written again.
     pub fn dooms(self, key: Key) -> bool {
         match self {
             Phase::Flushing => key.is_users(),
@@ -54,7 +55,36 @@ impl Phase {
     }
 }
 
+/// Only the marks of keys that were written during a flush have this bit.
+const IN_FLUSH: u64 = 1 << 63;
+/// Of such a mark, these bits name the flush. The rest are random.
+const FLUSH_BITS: u64 = u64::MAX << 32;
+
+/// A mark for a key that is written now, perhaps during this flush.
+pub(crate) fn new_mark(flush: Option<Marker>, random: u64) -> [u8; 8] {
+    flush.map_or(random & !IN_FLUSH, |flush| flush.flush_bits() | random & !FLUSH_BITS).to_le_bytes()
+}
+
 impl Marker {
+    /// Whether it is that of a flush which has committed.
+    pub fn is_deleting(&self) -> bool {
+        self.is_flush() && self.phase != Phase::ClosingToFlush
+    }
+
+    /// Whether a key that is stored so is gone, and only waits to be removed.
+    pub fn has_deleted(&self, key: Key, envelope: Envelope) -> bool {
+        self.phase.dooms(key) && envelope.kind != Kind::Placeholder && !self.spares(envelope.mark)
+    }
+
+    /// Whether a key with this mark was written since the flush committed.
+    pub fn spares(&self, mark: Option<[u8; 8]>) -> bool {
+        mark.is_some_and(|mark| u64::from_le_bytes(mark) & FLUSH_BITS == self.flush_bits())
+    }
+
+    fn flush_bits(&self) -> u64 {
+        self.salt << 32 | IN_FLUSH
+    }
+
     pub fn is_flush(&self) -> bool {
         match self.phase {
             Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts | Phase::FlushingDatabase(_) => {
