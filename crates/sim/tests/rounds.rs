@@ -24,7 +24,7 @@ fn a_storm_visits_each_member_about_once_with_no_retry() {
     order.sort();
     let moves = order.windows(2).filter(|pair| pair[0].1 != pair[1].1).count();
     assert!(moves < 80, "{moves} moves for 60 members");
-    assert!(story.reached(Rare::RoundTakesParkedRequests) > 0);
+    assert!(story.reached(Rare::TourGoesOn) > 0);
 }
 
 #[test]
@@ -57,6 +57,34 @@ fn a_backlog_of_long_bodies_stays_parked_and_is_withdrawn_once_it_is_given_up() 
     let committed = lifts.iter().filter(|&&ticket| story.wait_for(ticket).outcome != refusal).count();
     assert!(story.happens_within(ms(500), |story| parked(story) == 0), "{} are still parked", parked(&story));
     story.expect("crane", committed as i64);
+}
+
+#[test]
+fn a_backlog_waits_in_the_lobby_and_is_withdrawn_from_there_too() {
+    let mut story = Story::with(port().with(|settings| settings.limits.line = 10));
+    let nodes = story.nodes();
+    let moves = Vec::from_iter((0..3000).map(|number| {
+        let [from, to] = [number % 499, 499 + number % 503].map(|stack| format!("stack {stack}"));
+        let deadline = ms(if number % 2 == 0 { 15 } else { 60_000 });
+        story.submit(nodes[number * 7 % 60], txn().add(&from, -1).add(&to, 1).deadline_in(deadline))
+    }));
+    let refusal = Outcome::Failed(Failure::DeadlineMissed);
+    assert!(moves.iter().step_by(2).any(|&ticket| story.wait_for(ticket).outcome == refusal));
+    moves.iter().skip(1).step_by(2).for_each(|&ticket| _ = story.expect_commit(ticket));
+    assert!(story.reached(Rare::RequestWaitsInLobby) > 1000);
+}
+
+#[test]
+fn a_backlog_of_long_bodies_keeps_nobody_else_in_the_lobby() {
+    let mut story = Story::with(port().with(|settings| settings.limits.line = 10));
+    let nodes = story.nodes();
+    for number in 0..600 {
+        story.run_for(ms(1) / 2);
+        story.submit(nodes[number * 23 % 60], txn().add("crane", 1).work(ms(10)));
+    }
+    assert!(story.node(story.view().root).unwrap().sighting(named("crane")).parked.len() > 300);
+    let ended = story.commit(nodes[7], txn().add("gate", 1));
+    assert!(ended.ended_at - ended.submitted_at < ms(50), "{:?}", ended.ended_at - ended.submitted_at);
 }
 
 /// The share of what is offered in the last second that is acknowledged in it, on twelve harsh hosts.

@@ -285,7 +285,11 @@ impl Hub {
                 self.gate.note_held_above(ticket);
                 self.admission_queue.leave_window(ticket.number)
             }
-            Down::Give(object, delivery) => self.table.give(cx, object, delivery, &self.sessions),
+            Down::Give(object, delivery) => {
+                if let Some(first) = self.table.give(cx, object, delivery, &self.sessions) {
+                    self.turns.hurry(cx, first, &self.sessions);
+                }
+            }
             Down::Lend { object, to, hot } => self.table.lend(cx, object, to, hot),
             Down::Unreserve { claims, .. } => self.gate.unreserve(&claims),
             Down::Fetch { object, to } => self.fetch_queue.fetch(object, to),

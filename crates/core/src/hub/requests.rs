@@ -106,7 +106,10 @@ impl Hub {
         Admission { ticket, claims, counted_by, .. }: Admission,
     ) {
         if !self.turns.admit(cx.now, ticket.number, &claims, counted_by, &mut self.table) {
-            cx.protocol_violation("a hub was told to admit a request that it did not make");
+            return cx.protocol_violation("a hub was told to admit a request that it did not make");
+        }
+        if claims.iter().any(|claim| claim.hot) {
+            self.turns.hurry_those_ahead(cx, ticket.number, &self.table, &self.sessions);
         }
     }
 }

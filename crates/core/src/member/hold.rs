@@ -36,8 +36,9 @@ pub(super) struct HeldTurn {
     pub handoff_orders: Vec<(ObjectId, NodeId, GrantId)>,
     pub hot: bool,
     pub is_revocable: bool,
-    /// When its grant came, and when its latest object did.
+    /// When its grant came.
     pub since: Time,
+    /// When its body had all that it needs: its latest object, and its turn among this member's bodies.
     pub supplied: Time,
     /// When its body was first handed its objects. An extension does not move that.
     pub began: Option<Time>,

@@ -38,7 +38,11 @@ impl LocalMember {
             return false;
         }
         run.switch(cx, RunState::Running);
-        run.has_begun = true;
+        if !std::mem::replace(&mut run.has_begun, true)
+            && let Some(turn) = self.txns[id.txn].hold_mut().turn_mut()
+        {
+            turn.supplied = cx.now;
+        }
         true
     }
 

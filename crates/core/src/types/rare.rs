@@ -25,6 +25,7 @@ rare_events! {
     HeldRequestClimbs: "directory: a held request climbs",
     RequestWaitsForTokenHolder: "directory: a request waits for the token's holder",
     MessageWaitsForNextPoll: "directory: a message waits for the next poll",
+    RequestWaitsInLobby: "directory: a request waits in the lobby",
     WriterWaitsForReservation: "directory: a writer waits for a reservation",
     PriorityTokenPassesDownQueue: "directory: the priority token passes down its queue",
     GuestFindsItsSeatLentAgain: "guest: finds that its seat has been lent again",

@@ -271,6 +271,8 @@ pub struct Limits {
     pub open_txns: usize,
     /// Requests for which one hub is fetching objects. Further ones wait in its admission queue.
     pub window: usize,
+    /// Requests that wait for a round at one vertex. Further ones wait in its lobby.
+    pub line: usize,
     /// Objects that one member caches.
     pub cached_objects: usize,
     /// Bytes of idle objects and copies that one hub holds before some are sent home.
@@ -376,6 +378,7 @@ impl Default for Limits {
         Limits {
             open_txns: 8192,
             window: 600,
+            line: 3000,
             cached_objects: 50_000,
             resting_bytes: 256 << 20,
             table_bytes: 400 << 20,

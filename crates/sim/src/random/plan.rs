@@ -251,8 +251,10 @@ fn limits(rng: &mut Rng) -> Limits {
     let usual = Limits::default();
     let mut shrink =
         |least: u64, small: u64, usual: u64| if rng.bool() { rng.scale(least..=small) } else { usual };
+    let open_txns = shrink(4, 512, usual.open_txns as u64) as usize;
     Limits {
-        open_txns: shrink(4, 512, usual.open_txns as u64) as usize,
+        open_txns,
+        line: if open_txns < usual.open_txns { 1 + open_txns % 8 } else { usual.line },
         cached_objects: shrink(1, 32, usual.cached_objects as u64) as usize,
         resting_bytes: shrink(1, 8 << 10, usual.resting_bytes as u64) as usize,
         epochs_in_flight: shrink(1, 8, usual.epochs_in_flight),

@@ -3,20 +3,19 @@
 use super::owners::{OwnerId, Owners};
 use super::parked::Parked;
 use super::scales::Scales;
-use super::tour::Leg;
 use super::wait_queues::QueueEstimates;
 use crate::table::{Map, Set};
 use crate::types::client::{Mode, Want};
 use crate::types::messages::{Claim, Ticket};
 use crate::types::{ObjectId, Time, prefetch};
 
-/// The tour may have a hot object in every round. So a request shares that with the tour, once it has waited so many
-/// times as long as a full wait queue takes. It was parked before the object was seen to be hot.
-const SHARES_AFTER: u32 = 2;
-
-/// Oldest first.
 #[derive(Default)]
-pub(super) struct ParkedLine(Vec<Candidate>);
+pub(super) struct ParkedLine {
+    /// Oldest first.
+    candidates: Vec<Candidate>,
+    /// How many of them the last round had to leave for their objects' wait queues, whether they fitted or not.
+    stuck: usize,
+}
 
 /// It has what a round needs to pass a request over, since the request itself is seldom in the cache.
 struct Candidate {
@@ -36,59 +35,63 @@ struct Filling<'a> {
 
 impl ParkedLine {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.candidates.len()
+    }
+
+    /// How many wait only for a round that they fit.
+    pub fn crowd(&self) -> usize {
+        self.len().saturating_sub(self.stuck)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Parked> {
-        self.0.iter().map(|candidate| &candidate.parked)
+        self.candidates.iter().map(|candidate| &candidate.parked)
     }
 
     /// For one that is no older than any here.
     pub fn push(&mut self, parked: Parked, owners: &Owners) {
-        self.0.push(Candidate { owner: owners.owner_of(&parked.request), barred_by: parked.under, parked });
+        self.candidates.push(Candidate {
+            owner: owners.owner_of(&parked.request),
+            barred_by: parked.under,
+            parked,
+        });
     }
 
     pub fn merge(&mut self, others: Vec<Parked>, owners: &Owners) {
         if !others.is_empty() {
             others.into_iter().for_each(|parked| self.push(parked, owners));
-            self.0.sort_by_key(|candidate| candidate.parked.since);
+            self.candidates.sort_by_key(|candidate| candidate.parked.since);
         }
     }
 
     pub fn withdraw(&mut self, tickets: &Set<Ticket>) -> impl Iterator<Item = Parked> {
-        self.0.extract_if(.., |it| tickets.contains(&it.parked.request.ticket)).map(|it| it.parked)
+        self.candidates.extract_if(.., |it| tickets.contains(&it.parked.request.ticket)).map(|it| it.parked)
     }
 
-    /// Takes out those that go in a round which so far has only the tour's `leg`. The overdue need not fit beside that.
+    /// Takes out those that go in a round which is still empty.
     pub fn fill(
         &mut self,
         now: Time,
-        leg: &Leg,
         owners: &mut Owners,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
     ) -> Vec<Parked> {
-        let older_than = |age| self.0.partition_point(|it| now - it.parked.since >= age);
-        let (overdue, sharers) = (older_than(scales.overtaking), older_than(scales.work * SHARES_AFTER));
         let allowances = self.allowances(now, wait_queues, scales);
-        let (mut filling, mut goes) = (Filling { owners, allowances, wait_queues }, Vec::new());
-        goes.extend((0..overdue).map(|place| filling.take_first(&mut self.0[place..], |_| false)));
-        for Parked { request, .. } in &leg.going {
-            filling.owners.enter(filling.owners.owner_of(request), &request.claims);
-        }
-        let touring = if sharers > overdue { leg.objects() } else { Set::default() };
-        for place in overdue..self.0.len() {
-            goes.push(
-                filling
-                    .take_first(&mut self.0[place..], |object| place < sharers && touring.contains(&object)),
-            );
-        }
+        let mut filling = Filling { owners, allowances, wait_queues };
+        let goes = Vec::from_iter(
+            (0..self.candidates.len()).map(|place| filling.take_first(&mut self.candidates[place..])),
+        );
         let mut goes = goes.into_iter();
-        self.0.extract_if(.., |_| goes.next() == Some(true)).map(|it| it.parked).collect()
+        let round =
+            Vec::from_iter(self.candidates.extract_if(.., |_| goes.next() == Some(true)).map(|it| it.parked));
+        if round.is_empty() {
+            self.stuck = self.len();
+        }
+        round
     }
 
+    /// Also counts those that are stuck.
     fn allowances(
-        &self,
+        &mut self,
         now: Time,
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
@@ -96,15 +99,19 @@ impl ParkedLine {
         // Readers do not pass a writer that must wait, or late ones could keep the queue full for it for ever.
         let (mut modes, most_work) = (Map::default(), wait_queues.most_work(scales));
         for Want { object, mode } in self.iter().filter_map(|parked| parked.under) {
-            modes.entry(object).and_modify(|most: &mut Mode| *most = mode.max(*most)).or_insert(mode);
+            let (most, count) = modes.entry(object).or_insert((mode, 0usize));
+            (*most, *count) = (mode.max(*most), *count + 1);
         }
-        let allowance = |(object, mode)| {
+        self.stuck = 0;
+        let allowance = |(object, (mode, count)): (_, (_, usize))| {
             let queue = wait_queues.of_parked(object);
             let most = match mode {
                 Mode::Write => scales.work.div_duration_f32(queue.body()).ceil() as usize,
                 Mode::Read => usize::MAX,
             };
-            (object, queue.room(now, mode, most_work, scales.overtaking).min(most))
+            let allowance = queue.room(now, mode, most_work, scales.overtaking).min(most);
+            self.stuck += count.saturating_sub(allowance);
+            (object, allowance)
         };
         modes.into_iter().map(allowance).collect()
     }
@@ -112,13 +119,13 @@ impl ParkedLine {
 
 impl Filling<'_> {
     /// Returns whether the first of these has joined the round.
-    fn take_first(&mut self, candidates: &mut [Candidate], shares: impl Fn(ObjectId) -> bool) -> bool {
+    fn take_first(&mut self, candidates: &mut [Candidate]) -> bool {
         let request = |ahead: usize| candidates.get(ahead).map(|it| &*it.parked.request);
         request(12).inspect(|&request| prefetch::whole(request));
         request(8).inspect(|request| prefetch::element(&request.claims, 0));
         request(4).inspect(|request| self.owners.prefetch(&request.claims));
         let Candidate { parked, owner, barred_by } = &mut candidates[0];
-        let bars = |want: &Want| self.owners.bars(*owner, *want) && !shares(want.object);
+        let bars = |want: &Want| self.owners.bars(*owner, *want);
         if barred_by.as_ref().is_some_and(bars) {
             return false;
         }
@@ -142,11 +149,11 @@ mod tests {
     use crate::directory::scheduler::OwnerKind;
     use crate::types::NodeId;
     use crate::types::messages::{Level, Request};
-    use crate::types::settings::Timing;
+    use crate::types::settings::Settings;
 
-    /// Each ask is a cell and its objects. The first `touring` are the leg. Returns the numbers of those that go.
-    fn round_at(now: Time, touring: usize, asks: &[(u16, &[u64])]) -> Vec<u64> {
-        let mut asks = (0..).zip(asks).map(|(number, &(cell, objects))| {
+    /// Each ask is a cell and its objects. Returns the numbers of those that go.
+    fn round_of(asks: &[(u16, &[u64])]) -> Vec<u64> {
+        let asks = (0..).zip(asks).map(|(number, &(cell, objects))| {
             let claims =
                 objects.iter().map(|&id| Claim { object: ObjectId(id), mode: Mode::Write, hot: false });
             Parked::new(
@@ -155,24 +162,15 @@ mod tests {
             )
         });
         let (mut line, mut owners) = (ParkedLine::default(), Owners::new(OwnerKind::Cell));
-        let mut leg = Leg::default();
-        leg.going.extend(asks.by_ref().take(touring));
         line.merge(asks.collect(), &owners);
-        let scales = Scales::new(&Timing::default(), Level::Root);
-        let others = line.fill(now, &leg, &mut owners, &mut QueueEstimates::default(), &scales);
-        leg.going.iter().chain(&others).map(|parked| parked.request.ticket.number).collect()
+        let scales = Scales::new(&Settings::new(NodeId(0), Vec::new()), Level::Root);
+        let round = line.fill(Time(0), &mut owners, &mut QueueEstimates::default(), &scales);
+        round.iter().map(|parked| parked.request.ticket.number).collect()
     }
 
     #[test]
     fn a_round_gives_each_object_to_the_cell_of_its_oldest_request_that_fits() {
         let asks: [(_, &[_]); 5] = [(3, &[1, 2]), (1, &[2, 3]), (2, &[3]), (3, &[1]), (1, &[3])];
-        assert_eq!(round_at(Time(0), 0, &asks), [0, 2, 3]);
-    }
-
-    #[test]
-    fn the_tour_keeps_its_objects_from_all_but_the_overdue() {
-        let asks: [(_, &[_]); 3] = [(0, &[1]), (5, &[1]), (0, &[1])];
-        assert_eq!(round_at(Time(0), 1, &asks), [0, 2]);
-        assert_eq!(round_at(Time(2_000_000), 1, &asks), [0, 1]);
+        assert_eq!(round_of(&asks), [0, 2, 3]);
     }
 }

@@ -1,4 +1,5 @@
-//! When the next round may open: once the oldest of the latest few has finished, or has been waited for in vain.
+//! When the next round may open: once the oldest of the latest few has finished, or has been waited for in vain. The legs
+//! of the tour are paced in the same way, and apart.
 //!
 //! A round is finished when its *awaited* turns are. Those are the ones that met another, so most turns cost no report.
 

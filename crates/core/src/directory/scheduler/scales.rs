@@ -1,7 +1,7 @@
 //! The scheduler's limits. They follow from the settings, and nothing that is measured moves them.
 
 use crate::types::messages::{Level, Request};
-use crate::types::settings::Timing;
+use crate::types::settings::Settings;
 use std::time::Duration;
 
 /// The trip for which the other constants were chosen: three sites, 4 ms apart.
@@ -18,13 +18,15 @@ pub(super) struct Scales {
     pub overtaking: Duration,
     /// Shorter bodies do not go in bundles: their objects' moves matter more, and rounds are better at those.
     pub bundled_body: Duration,
+    /// So many may wait for a round, before newcomers wait in the lobby.
+    pub crowd: usize,
     lag: Duration,
 }
 
 impl Scales {
-    pub fn new(timing: &Timing, level: Level) -> Scales {
+    pub fn new(settings: &Settings, level: Level) -> Scales {
         // Up to the root and down, and then the objects from another site.
-        let trip = timing.widest_rtt * 3 / 2 + Duration::from_millis(4);
+        let trip = settings.timing.widest_rtt * 3 / 2 + Duration::from_millis(4);
         let distance = trip.div_duration_f32(USUAL_TRIP).max(1.0);
         // What a lower vertex admits moves only within a site, so distant sites make none of it hot.
         let moves = if level == Level::Root { distance } else { 1.0 };
@@ -34,6 +36,7 @@ impl Scales {
             work: trip * 2,
             overtaking: trip * 100,
             bundled_body: trip / 8,
+            crowd: (settings.limits.line as f32 * moves) as usize,
             lag: trip * 2 + USUAL_TRIP,
         }
     }

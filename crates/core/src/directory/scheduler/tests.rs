@@ -139,3 +139,26 @@ fn the_flat_job_comes_back_by_itself_after_the_root_has_fallen_behind() {
         assert_eq!(waiting > 1000, is_behind, "{waiting} requests wait at {:?}", root.cx.now);
     }
 }
+
+#[test]
+fn rounds_go_on_while_the_tour_waits_for_its_legs() {
+    let Root { mut cx, mut scheduler, .. } = Root::new();
+    let mut number = 0;
+    let mut offer = |scheduler: &mut TourScheduler, cx: &mut Context, member: u16, object| {
+        number += 1;
+        let claims = vec![Claim { object: ObjectId(object), mode: Mode::Write, hot: false }];
+        let request = Request::plain(Ticket { cell: member / 25, number }, NodeId(member), claims);
+        match scheduler.offer(cx, request.into(), false) {
+            Offer::Admit(request) => scheduler.done(cx.now, request.ticket, Some(Duration::ZERO)),
+            Offer::Uncounted(_) | Offer::Parked => {}
+        }
+    };
+    (0..600).for_each(|member| offer(&mut scheduler, &mut cx, member, 1));
+    while scheduler.release(&mut cx).is_some() {}
+    let parked = |scheduler: &TourScheduler, object| scheduler.parked_for(Time(0), ObjectId(object)).count();
+    let touring = parked(&scheduler, 1);
+    (0..8).for_each(|cell| offer(&mut scheduler, &mut cx, cell * 25, 2));
+    while scheduler.release(&mut cx).is_some() {}
+    assert!(touring > 400, "only {touring} wait for the tour");
+    assert_eq!([1, 2].map(|object| parked(&scheduler, object)), [touring, 0]);
+}

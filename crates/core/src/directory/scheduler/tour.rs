@@ -1,9 +1,8 @@
-//! The *tour:* the order in which the hottest objects visit the members, and how far they go in each round.
+//! The *tour:* the order in which the hottest objects visit the members, and how far they go at a time.
 //!
 //! They all go round the members together, so their moves are short, and a request for two of them finds both at once.
-//! But only one member at a time can work on such a chain. So each round takes one short *leg* of the tour, whatever the
-//! backlog. Rounds then stay short, and so does the time for which a turn holds its other objects. A backlog only gives
-//! each member more to do for its one handoff.
+//! But only one member at a time can work on such a chain. So it is admitted in short *legs,* whatever the backlog, and a
+//! turn holds its other objects only briefly. A backlog only gives each member more to do for its one handoff.
 //!
 //! Invariant: the tour passes a request over only for a late turn, or for older requests of the same member.
 
@@ -119,11 +118,6 @@ impl Tour {
 }
 
 impl Leg {
-    /// Those for which it takes requests.
-    pub fn objects(&self) -> Set<ObjectId> {
-        self.going.iter().filter_map(|parked| parked.under).map(|under| under.object).collect()
-    }
-
     /// Returns those of one member's requests that wait for the next lap.
     fn visit(
         &mut self,
@@ -177,7 +171,7 @@ mod tests {
     use super::*;
     use crate::types::NodeId;
     use crate::types::messages::{Claim, Level};
-    use crate::types::settings::Timing;
+    use crate::types::settings::Settings;
 
     const BERTH: ObjectId = ObjectId(1);
 
@@ -195,7 +189,11 @@ mod tests {
                 wait_queues.park(object);
                 tour.park(Parked::under(object, Time(0), request(number, member, object).into()));
             }
-            Port { tour, wait_queues, scales: Scales::new(&Timing::default(), Level::Root) }
+            Port {
+                tour,
+                wait_queues,
+                scales: Scales::new(&Settings::new(NodeId(0), Vec::new()), Level::Root),
+            }
         }
 
         fn leg(&mut self, now: Time) -> Leg {

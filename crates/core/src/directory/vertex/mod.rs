@@ -1,6 +1,7 @@
 //! A site or the root: a gate that decides, and a fork that carries it out. It never sees a value, and holds
 //! nothing durable.
 
+mod lobby;
 mod prefetch;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use crate::quota::Quota;
 use crate::types::messages::{Claim, DirectoryMessage, Down, Level, Request, Up};
 use crate::types::view::View;
 use crate::types::{ObjectId, Rare, Time};
+use lobby::Lobby;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +29,7 @@ pub(crate) struct Vertex {
     returns: u64,
     /// Messages that wait for the next poll, as if they were still on their links. The hubs' windows bound them.
     put_off: VecDeque<DirectoryMessage>,
+    lobby: Lobby,
     quota: Quota,
 }
 
@@ -41,6 +44,7 @@ impl Vertex {
             gate: Gate::new(cx, view, level, parent),
             returns: 0,
             put_off: VecDeque::new(),
+            lobby: Lobby::default(),
             quota: Quota::default(),
         })
     }
@@ -87,7 +91,19 @@ impl Vertex {
         while let Some(ReservedSet { ticket, claims, .. }) = self.gate.next_lifted() {
             self.fork.tell(cx, ticket, Down::Unreserve { ticket, claims });
         }
+        while !self.gate.is_crowded()
+            && self.quota.has_room_for_any(cx)
+            && let Some(request) = self.lobby.pop(cx.now)
+        {
+            self.fork.prefetch(self.lobby.upcoming());
+            self.gate.prefetch(self.lobby.upcoming());
+            self.arrive(cx, request);
+        }
         self.gate.next_look()
+    }
+
+    fn is_behind(&self) -> bool {
+        !self.lobby.is_empty() || self.gate.is_crowded()
     }
 
     fn going_up(&mut self, cx: &mut Context, message: Up) {
@@ -95,10 +111,15 @@ impl Vertex {
             self.gate.done(cx.now, ticket, Some(counted_by), Duration::from_micros(body_us.into()));
         }
         match (message, self.parent) {
+            (Up::Request(request), _) if self.is_behind() && Lobby::may_hold(&request) => {
+                cx.reached(Rare::RequestWaitsInLobby);
+                self.lobby.push(cx.now, request)
+            }
             (Up::Request(request), _) => self.arrive(cx, request),
             (Up::Extension(request), _) => self.take_extension(cx, request),
             (Up::Abandoned(mut tickets), parent) => {
-                for ticket in self.gate.withdraw(cx.now, &mut tickets) {
+                let unseen = self.lobby.withdraw(&mut tickets);
+                for ticket in unseen.into_iter().chain(self.gate.withdraw(cx.now, &mut tickets)) {
                     self.going_down(cx, Down::Withdrawn(ticket));
                 }
                 if let Some(parent) = parent.filter(|_| !tickets.is_empty()) {

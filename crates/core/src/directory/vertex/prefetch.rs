@@ -7,7 +7,7 @@ use crate::types::prefetch::READ_AHEAD;
 impl Vertex {
     /// One that must wait behind others is left until its time has come: the cache would not keep its objects.
     pub fn prefetch(&self, message: &DirectoryMessage) {
-        if self.put_off.is_empty() {
+        if self.put_off.is_empty() && self.lobby.is_empty() {
             self.prefetch_now(message);
         }
     }

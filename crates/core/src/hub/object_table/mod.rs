@@ -168,19 +168,30 @@ impl ObjectTable {
         lock
     }
 
-    pub fn give(&mut self, cx: &mut Context, object: ObjectId, delivery: Delivery, sessions: &SessionTable) {
+    /// Returns the turn for which the order must wait first, if any.
+    pub fn give(
+        &mut self,
+        cx: &mut Context,
+        object: ObjectId,
+        delivery: Delivery,
+        sessions: &SessionTable,
+    ) -> Option<u64> {
         let Some(&index) = self.index.get(object) else {
-            return cx.protocol_violation("a hub was told to give what it does not have");
+            cx.protocol_violation("a hub was told to give what it does not have");
+            return None;
         };
         let slot = &mut self.slots[index];
         if slot.queue.is_empty() && slot.cached_by(sessions).is_none() {
-            return self.send_away(cx, object, index, delivery);
+            self.send_away(cx, object, index, delivery);
+            return None;
         }
         // Having waited in one wait queue, it does not also wait for a packet: such waits add up along a chain.
         let hot = delivery.hot || !slot.queue.is_empty();
         slot.reach = None;
         slot.queue.push(QueueEntry::Give(Delivery { hot, ..delivery }));
+        let first = slot.first_turn();
         self.mark_ready(object);
+        first
     }
 
     pub fn lend(&mut self, cx: &mut Context, object: ObjectId, to: Ticket, hot: bool) {

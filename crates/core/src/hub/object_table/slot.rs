@@ -71,9 +71,14 @@ impl Slot {
         self.queue.last().is_some_and(|last| last.turn() != Some(turn))
     }
 
+    /// The one at the front of the wait queue, unless that is an order.
+    pub fn first_turn(&self) -> Option<u64> {
+        self.queue.get(0)?.turn()
+    }
+
     /// Whether that turn is at the front of the wait queue, and cleared.
     pub fn is_first(&self, turn: u64) -> bool {
-        self.queue.cleared() > 0 && self.queue.get(0).and_then(QueueEntry::turn) == Some(turn)
+        self.queue.cleared() > 0 && self.first_turn() == Some(turn)
     }
 
     /// Whether an order, or a turn that `counts`, waits for those ahead of it.

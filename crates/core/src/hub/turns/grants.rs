@@ -39,6 +39,26 @@ impl Turns {
         }
     }
 
+    /// Somebody has come to wait behind that turn. If its grant still waits for the member's tick, it leaves at once.
+    pub fn hurry(&self, cx: &mut Context, number: u64, sessions: &SessionTable) {
+        let turn = self.turn(number);
+        if matches!(turn.stage, TurnStage::Granted) && !turn.hot {
+            cx.outbox.hurry(sessions.id(turn.member_index));
+        }
+    }
+
+    /// For a turn that has just been admitted.
+    pub fn hurry_those_ahead(
+        &self,
+        cx: &mut Context,
+        number: u64,
+        table: &ObjectTable,
+        sessions: &SessionTable,
+    ) {
+        let firsts = self.turn(number).locks.iter().filter_map(|lock| table[lock].first_turn());
+        firsts.filter(|&first| first != number).for_each(|first| self.hurry(cx, first, sessions));
+    }
+
     /// A grant is over, one way or another.
     pub(super) fn take_back(
         &mut self,

@@ -339,7 +339,7 @@ pub(crate) struct Report {
     pub handed_off: u32,
     /// The time since the grant came. The rest of the time that the hub saw pass was spent on the link.
     pub held_us: u64,
-    /// The time since the last of its objects came.
+    /// The time since its body began, or the last of its objects came. A wait behind other bodies is not its objects' fault.
     pub body_us: u32,
     /// `None` if the turn is just handed back.
     pub record: Option<Record>,
