@@ -31,7 +31,7 @@ impl Scales {
         // What a lower vertex admits moves only within a site, so distant sites make none of it hot.
         let moves = if level == Level::Root { distance } else { 1.0 };
         Scales {
-            hot_gap: USUAL_TRIP.mul_f32(moves) * 2 / 3,
+            hot_gap: USUAL_TRIP.mul_f32(moves) / 2,
             leg: USUAL_TRIP.mul_f32(moves) * 4 / 5,
             work: trip * 2,
             overtaking: trip * 100,

@@ -24,9 +24,8 @@ const MOVE: Duration = Duration::from_micros(2500);
 pub(super) type TourPlace = u32;
 pub(super) const LAP: u64 = 1 << TourPlace::BITS;
 
+#[derive(Default)]
 pub(super) struct Tour {
-    /// By cell.
-    sites: Vec<usize>,
     /// Oldest first at each place. None is empty.
     waiting: BTreeMap<TourPlace, Vec<Parked>>,
     /// The next leg begins here, or at the first place after it.
@@ -56,11 +55,6 @@ fn cell_at(place: TourPlace) -> usize {
 }
 
 impl Tour {
-    /// `sites` has each cell's.
-    pub fn new(sites: &[usize]) -> Tour {
-        Tour { sites: sites.to_vec(), waiting: BTreeMap::new(), next: 0 }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -87,7 +81,7 @@ impl Tour {
         withdrawn
     }
 
-    /// Visits the next members of one site, until some object will be busy for `span`.
+    /// Visits the next members, until some object will be busy for `span`.
     pub fn next_leg(
         &mut self,
         now: Time,
@@ -95,12 +89,11 @@ impl Tour {
         wait_queues: &QueueEstimates,
         scales: &Scales,
     ) -> Leg {
-        let (mut leg, first, mut at, mut site) = (Leg::default(), self.next, self.next, None);
+        let (mut leg, first, mut at) = (Leg::default(), self.next, self.next);
         for _ in 0..self.waiting.len() {
             let mut ahead = self.waiting.range(at..).chain(self.waiting.range(..at));
             let (&place, _) = ahead.next().expect("one is left for each visit");
-            let its_site = self.sites[cell_at(place)];
-            if leg.takes >= span || site.is_some_and(|site| site != its_site) {
+            if leg.takes >= span {
                 break;
             }
             let (own, before) = (self.waiting.remove(&place).unwrap_or_default(), leg.going.len());
@@ -109,8 +102,7 @@ impl Tour {
             at = place.wrapping_add(1);
             // While all its objects are late, the tour stays where it is.
             if leg.going.len() > before {
-                (self.next, site, leg.length) =
-                    (at, Some(its_site), u64::from(place.wrapping_sub(first)) + 1);
+                (self.next, leg.length) = (at, u64::from(place.wrapping_sub(first)) + 1);
             }
         }
         leg
@@ -175,7 +167,7 @@ mod tests {
 
     const BERTH: ObjectId = ObjectId(1);
 
-    /// Cells have ten members, and sites two cells. Each ask is a member and an object.
+    /// Cells have ten members. Each ask is a member and an object.
     struct Port {
         tour: Tour,
         wait_queues: QueueEstimates,
@@ -184,7 +176,7 @@ mod tests {
 
     impl Port {
         fn with(asks: impl IntoIterator<Item = (u16, ObjectId)>) -> Port {
-            let (mut tour, mut wait_queues) = (Tour::new(&[0, 0, 1, 1]), QueueEstimates::default());
+            let (mut tour, mut wait_queues) = (Tour::default(), QueueEstimates::default());
             for (number, (member, object)) in (0..).zip(asks) {
                 wait_queues.park(object);
                 tour.park(Parked::under(object, Time(0), request(number, member, object).into()));
@@ -211,10 +203,10 @@ mod tests {
     }
 
     #[test]
-    fn a_leg_ends_after_a_few_handoffs_or_a_move_or_with_its_site() {
+    fn a_leg_ends_after_a_few_handoffs_or_a_move() {
         let mut port = Port::with([25, 15, 11, 10, 7, 6, 5, 4, 3, 2, 1].map(|member| (member, BERTH)));
         let legs = [(); 4].map(|()| port.members_of_leg());
-        assert_eq!(legs, [vec![1, 2, 3, 4, 5], vec![6, 7, 10], vec![11, 15], vec![25]]);
+        assert_eq!(legs, [vec![1, 2, 3, 4, 5], vec![6, 7, 10], vec![11, 15, 25], vec![]]);
     }
 
     #[test]
