@@ -100,6 +100,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Hubs](hubs.md), [small clusters](small-clusters.md) | Why objects do not go node to node, and how many hubs there should be |
 | [Turns](turns.md) | What a record names, what a member caches, and how a handoff can fail |
 | [The tour in short legs](tour.md) | What a trace shows when the peak falls behind, and why rounds replaced the ring |
+| [Working off a backlog at the peak](peak-backlog.md) | Why the peak had a second stable state: legs that are paced apart, and a lobby |
 | [Rounds](rounds.md) | A scheduler that a backlog makes more efficient, harsh and crowded hosts, and a window that follows the latency |
 | [The ring by sites](ring-by-sites.md) | Hubs that speak to the root, larger batches, and why the peak is still not held |
 | [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The former scheduler's four rules, and what traces showed that the simulator had not |

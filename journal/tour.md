@@ -3,6 +3,8 @@
 **Decision.** [Rounds](rounds.md) are the only scheduler, and [the ring](ring.md) is [a patch](../experiments/ring). The objects that are written over 150 times a second tour the members together.
 Each round takes one *leg* of that tour, of about 8 ms, whatever the backlog. All other requests go in the first round that they fit. The code is `directory/scheduler/tour.rs` and `line.rs`.
 
+[Legs have since been paced apart from rounds](peak-backlog.md), which mended the collapse that is described here.
+
 In a release build with the later tick, `shift-peak` then had 40 / 74 to 81 ms, where the ring's p99 was 84 to 97, and it held 1.2 times its rate. **A machine with nothing to spare does not work off a backlog,** in the slower builds below.
 
 Waits are p50 / p99 in ms, and *k* is thousands of commits a second. Real runs have 600 processes on 32 EPYC cores. Unless a table says otherwise they are **single phases of 2 to 5 s, with the log in memory, and not verified.**
