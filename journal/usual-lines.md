@@ -3,7 +3,7 @@
 **Decision.**
 - As it wakes, a ticking member prefetches a list of its *usual lines*: the cache lines that it touches every time (`runtime/warming.rs`, `UsualLines`). `harbor node` adds the allocator's next blocks.
 - A busy hub looks at all its [pipes](pipes.md) whenever it wakes, so nobody rings for a packet that can wait for its next look. Frames in a pipe have no checksums.
-- A keeper has a role holder's [memory and priority](process-profile.md).
+- The keeper of a rack of ten or more has a role holder's [memory and priority](process-profile.md).
 - After a backlog, a member's blocks go back to its [dense page](runtime-path.md).
 
 By themselves these gain about 11 µs a commit in all. The aims were 100 µs flat and 125 at the peak, and **both are missed**.
@@ -72,6 +72,7 @@ A hub that listens for hot turns now takes other packets at its next wake-up, wh
 A packet must still wake it if it has an urgent message for the hub, or any for the directory or a member. So a hot turn's report rings, and the log's messages do not.
 
 **Keepers.** Half the cells of two runs had the profile. Twelve keepers took 8.2 µs a commit with it and 9.3 without on the disk, and 5.6 and 6.1 in memory. A plain member gives freed pages back at once, so it had faulted in each pack afresh. We did not time the priority.
+At first every keeper had it. But 60 nodes in 24 racks then had a median of 56 MB, since most were keepers or role holders.
 
 **After a backlog.** The oracle's members showed this by accident. In their first trace 26 of 30 touched no line of mimalloc's heap, and after that pause most touched 60 to 300 in each wake-up.
 They then took 4 µs more than their neighbours for good, though a little of that may be the oracle's own. Blocks that had spilled out of the dense page stayed on the stacks of free blocks, and went round for ever.

@@ -2,7 +2,8 @@
 //! Raising the priority takes root or `CAP_SYS_NICE`. `journal/process-profile.md` has the measurements.
 
 use crate::cores::{Allotment, Cores};
-use harbor::Harbor;
+use harbor::internal::View;
+use harbor::{Harbor, NodeId};
 use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
 use rustix::thread::sched_setaffinity;
 use std::sync::Mutex;
@@ -12,6 +13,8 @@ static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 
 /// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
 const ROLE_BOOST: i32 = 12;
+/// Where stores have fewer members, packs are short, and too many nodes are keepers for each to take a role holder's memory.
+const LARGE_STORE: usize = 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum MemoryProfile {
@@ -31,7 +34,7 @@ pub fn follow_roles(harbor: &Harbor) {
         // A call that is slow may be overtaken by the next.
         let Some(mut followed) = followed.lock().ok().filter(|last| last.0 <= view.id.0) else { return };
         // Every commit waits for a keeper too, which would fault in each pack's pages afresh.
-        let serves = view.holders.contains_key(&me) || duties.keeps;
+        let serves = view.holders.contains_key(&me) || duties.keeps && rack_size(view, me) >= LARGE_STORE;
         set_memory(if serves { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
@@ -41,6 +44,12 @@ pub fn follow_roles(harbor: &Harbor) {
             move_to(allotment);
         }
     });
+}
+
+/// A store is for one rack at most.
+fn rack_size(view: &View, me: NodeId) -> usize {
+    let place = view.members.iter().find(|member| member.id == me).map(|me| (me.site, me.rack));
+    view.members.iter().filter(|member| Some((member.site, member.rack)) == place).count()
 }
 
 fn set_nice(nice: i32) {
