@@ -87,13 +87,15 @@ fn a_minority_may_be_lost_as_soon_as_the_home_has_left() {
 
 #[test]
 fn epochs_of_three_memberships_are_each_read_with_their_own_code() {
-    let mut story = filled(Setup::new(16).spread(3, 1), OBJECTS);
+    // The checkpoint that follows the first change must outlast the second.
+    let mut story = filled(Setup::new(16).spread(3, 1), 2 * OBJECTS);
     remove(&mut story, &[NodeId(1)]);
     let root = story.view().root;
     story.commit(root, txn().set("berth", 7).padded_to(3000));
     grow(&mut story, 1);
     assert_eq!(earlier(&story), [16, 15]);
     survives_the_loss_of(&mut story, 7);
+    expect_filled(&mut story, 2 * OBJECTS);
     story.expect("berth", 7);
 }
 
