@@ -23,7 +23,8 @@ With 696 MiB on three nodes, a member that was dead for half a second served aft
 
 A repaired batch is not acknowledged. A member in a store repairs into its own files.
 
-A member owes what it may have acknowledged. If a repair is cheap, the hub adds what became durable while the member was away. That is slack, which the next restart or change of members would otherwise need.
+A member owes what it may have acknowledged. The hub adds what became durable while the member was away, if that repair would be cheap though every member needed it. That is slack, which the next restart or change of members would otherwise need.
+At first it had only to be cheap for those who were known to lack anything. In [a rolling restart](handover.md#measured) of 600, most of a rack then took it on together and fell back on a checkpoint, and those who did repair held their clients for up to 20 s.
 A member that was only paused or slow says no hello, and keeps its holes until its next start.
 
 ## Repair or checkpoint

@@ -178,6 +178,21 @@ fn a_checkpoint_catches_up_many_members_of_a_cluster_with_little_data() {
     assert!(story.reached(Rare::CheckpointHurriedForMember) > 0);
 }
 
+#[test]
+fn a_member_that_owes_nothing_repairs_what_it_has_missed_only_if_that_is_little() {
+    for (missed, repairs) in [(8, true), (64, false)] {
+        let mut story = filled(12, |_| {});
+        let (hub, away) = (story.view().root, idlers(&story)[0]);
+        story.kill(away);
+        story.run_for(ms(200));
+        (0..missed).for_each(|_| _ = story.commit(hub, txn().add("berth", 1)));
+        story.start(away);
+        story.settle();
+        assert_eq!(story.reached(Rare::EpochsRepaired) > 0, repairs, "after {missed} epochs");
+        assert_eq!(story.reached(Rare::CheckpointHurriedForMember), 0);
+    }
+}
+
 /// Each store has two members of six, which is a minority.
 #[test]
 fn members_whose_store_is_lost_or_put_back_keep_their_repairs_in_their_own_files() {

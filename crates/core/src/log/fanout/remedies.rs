@@ -27,12 +27,15 @@ pub(super) enum Remedy {
 
 impl Fanout {
     /// What a member that says hello must hold of this view, before it has caught up. It was `sent` so much, and so may have
-    /// acknowledged that. The rest that it has missed is a margin, which is worth a repair and not a checkpoint.
+    /// acknowledged that. The rest that it has missed is a margin, which is worth only a repair that would be cheap if all
+    /// members needed it. Its rack may be about to come back too, and its clients wait meanwhile.
     pub(super) fn owed_after(&self, cx: &Context, view: &View, sent: Epoch) -> Epoch {
         let Some(opening) = self.progress else { return sent };
         let missed = self.durable().0.saturating_sub(sent.max(opening.durable).0);
         let lack = Lack { end: self.durable().next(), epochs: missed };
-        if missed > 0 && self.is_cheap_to_repair(cx, view, lack) { self.durable() } else { sent }
+        let (repair, checkpoint, least) = self.costs(cx, view, lack);
+        let is_cheap = repair <= (checkpoint / view.members.len() as f64).max(least);
+        if missed > 0 && is_cheap { self.durable() } else { sent }
     }
 
     pub(super) fn choose_remedies(&mut self, cx: &mut Context, view: &View) {
@@ -78,6 +81,12 @@ impl Fanout {
 
     /// It takes all the members that lack anything to lack as much.
     fn is_cheap_to_repair(&self, cx: &Context, view: &View, lack: Lack) -> bool {
+        let (repair, checkpoint, least) = self.costs(cx, view, lack);
+        repair * f64::from(self.cluster().needy.max(1)) <= checkpoint.max(least)
+    }
+
+    /// The bytes of one member's repair, those of a checkpoint, and how many are always cheap.
+    fn costs(&self, cx: &Context, view: &View, lack: Lack) -> (f64, f64, f64) {
         let (tables, k) = (self.known_table_bytes().unwrap_or(0) as f64, view.k as f64);
         let in_log = |end: Epoch| end.0.saturating_sub(self.log_start().0);
         let epochs = lack.epochs.min(in_log(lack.end)) as f64;
@@ -86,7 +95,7 @@ impl Fanout {
         let repair = pages.max(tables * epochs / in_log(self.durable().next()).max(1) as f64);
         let checkpoint = tables * view.members.len() as f64 / k;
         let least = (ALWAYS_CHEAP * cx.settings.limits.segment_bytes) as f64;
-        epochs == 0.0 || repair * f64::from(self.cluster().needy.max(1)) <= checkpoint.max(least)
+        (if epochs == 0.0 { 0.0 } else { repair }, checkpoint, least)
     }
 
     /// Not while a table is being rebuilt, when no checkpoint could end either.
