@@ -21,6 +21,7 @@ The hubs' word is used only for a planned view that directly follows a live one.
 | Part | In a handover |
 |---|---|
 | Stores | Members seal and follow as in any view, but nobody waits for that. Keepers are appointed once the view is live: a mark of a view that never opened would look like another branch of the log |
+| Slow disks | Once the last epoch is durable, a hub gives its own cell 12 ms more to store it. A member that lacks it would have to repair it at its next start, over k links |
 | A keeper that stops | Its hub appoints another as the link closes, and the quorum does not wait for either |
 | The leader | One that stops passes the lead on first, which pauses no commit. Between the view and its recovery point it proposes nothing else, and keeps the lead |
 | Standbys | The leader waits up to three timeouts for all to be warm. One that takes over waits for its home's last update |

@@ -27,6 +27,7 @@ The simulator showed nothing, since a new file costs it one plain sync.
 | Make the files during the recovery | Their syncs would hold up the recovery's own |
 | **Members wait** | The keepers' syncs then have the disk to themselves. They took 80 ms, and as long again for the marks |
 | **And the keeper renames files that it has synced already** | No full sync, whatever other programs have in the cache. A large store keeps one more segment for that, and a small file for the marks |
+| **And those two have the next view's names from the start** | Members offer that tenure as they name their store. Only a view that follows a failed one renames them |
 
 Only the process that made a file knows that its blocks are where it synced them. So members now name their stores as they say hello, and the hub appoints the same one each time.
 Two or three stores still get a new keeper when a hub dies. The write quorum can do without two.

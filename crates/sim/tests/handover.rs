@@ -131,6 +131,19 @@ fn a_home_that_stops_serves_until_its_standby_is_warm() {
     port.check(Some(standby));
 }
 
+#[test]
+fn a_handover_waits_a_little_for_a_slow_disk_so_that_it_lacks_no_epoch() {
+    let mut port = Port::new(Setup { stores: false, ..port() });
+    let (old, slow) = (port.old.clone(), port.story.plain_members()[0]);
+    port.story.set_disk_trouble(slow, Some(harbor_sim::DiskTrouble::Slow(ms(11))));
+    port.story.command(old.shards[0].home, Command::StepDown);
+    port.work_until("the next view serves", |story| has_opened(story, &old));
+    port.check(None);
+    port.story.run_for(ms(100));
+    let [held, all] = [slow, port.story.view().root].map(|node| port.story.holdings(node).unwrap().epochs);
+    assert_eq!(held, all);
+}
+
 /// In a store a member writes only labels for itself, one at each trim. A view's first batch was charged with them all.
 #[test]
 fn a_new_view_does_not_lengthen_the_log() {

@@ -15,6 +15,12 @@ pub(super) struct Candidacy {
     spares: SpareFiles,
 }
 
+impl Candidacy {
+    pub fn prepared(&self) -> Option<Tenure> {
+        self.spares.prepared()
+    }
+}
+
 struct Appointment {
     hub: NodeId,
     tenure: Tenure,

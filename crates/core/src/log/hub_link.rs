@@ -21,6 +21,8 @@ pub(super) struct HubLink {
     /// Since the last hello: whether the hub has been told of this member's store, and what of its bookmark.
     has_named_store: bool,
     bookmarked: Option<(Tenure, Epoch)>,
+    /// A tenure in this view for which the member has files. It says so once.
+    prepared: Option<Tenure>,
     /// When to say hello or report again.
     pub repeat_at: Time,
     /// What the hub was last told that this member lacks.
@@ -42,7 +44,7 @@ pub(super) struct HubLink {
 }
 
 impl HubLink {
-    pub fn new(cx: &Context, view: &View) -> HubLink {
+    pub fn new(cx: &Context, view: &View, prepared: Option<Tenure>) -> HubLink {
         let (tag, hub) = (ViewTag::of(view), hub_of(view, cx.me));
         HubLink {
             tag,
@@ -51,6 +53,7 @@ impl HubLink {
             greeted: false,
             has_named_store: false,
             bookmarked: None,
+            prepared: prepared.filter(|tenure| tenure.view == view.id),
             repeat_at: cx.now,
             lack: None,
             repair: Repair::Idle,
@@ -79,7 +82,7 @@ impl HubLink {
         let Some(id) = cx.store.filter(|_| self.greeted && self.members > 2) else { return };
         if !self.has_named_store && store.has_room_for_bookmark() {
             self.has_named_store = true;
-            cx.send(self.hub, ToFanout::InStore(id));
+            cx.send(self.hub, ToFanout::InStore(id, self.prepared.take()));
         }
         if self.live
             && let Some((tenure, epoch)) = store.join(cx).filter(|&news| Some(news) != self.bookmarked)

@@ -125,7 +125,7 @@ impl Log {
         self.replicas.settle(cx, live, durable);
         self.replicas.split(cx, view.shards.len());
         recovery::clean_end::tell_root(cx, view, &self.replicas, closed, self.server.store().progress());
-        self.server.enter(cx, view, disk_is_new);
+        self.server.enter(cx, view, disk_is_new, self.candidacy.prepared());
         let cell = view.cell_of_hub(cx.me);
         self.roles = Some(LogRoles {
             view: view.clone(),
@@ -222,11 +222,6 @@ impl Log {
 
     pub fn is_live(&self) -> bool {
         self.roles.as_ref().is_some_and(|roles| roles.live)
-    }
-
-    /// On a hub: whether all the epochs that it has closed are durable and applied.
-    pub fn is_drained(&self) -> bool {
-        self.writer().and_then(LogWriter::epochs).is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: LogMessage) {

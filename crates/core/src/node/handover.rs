@@ -28,6 +28,8 @@ pub(super) struct Handover {
     /// The hubs that have said so, and those that have said that they are done. This node may be among them.
     stopped: BTreeSet<NodeId>,
     done: BTreeSet<NodeId>,
+    /// Set once the last epoch is durable.
+    stragglers_until: Option<Time>,
     /// When this node, as a hub, said the latter.
     done_at: Option<Time>,
     is_broken: bool,
@@ -78,6 +80,12 @@ impl Handover {
             let is_drained = has_all_epochs && log.is_drained();
             if !is_drained && !is_late {
                 return Some(late_at);
+            }
+            // A member that misses the last epoch would have to repair it at its next start.
+            let grace = cx.settings.timing.suspect_after / 32;
+            let stragglers_until = *self.stragglers_until.get_or_insert(cx.now + grace);
+            if log.is_cell_writing() && cx.now < stragglers_until && !is_late {
+                return Some(stragglers_until);
             }
             cx.reached(if is_drained { Rare::HubEndsViewCleanly } else { Rare::HandoverIsLate });
             let standbys =

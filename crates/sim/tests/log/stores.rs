@@ -719,9 +719,9 @@ fn a_new_view_s_first_writes_wait_for_the_keepers_and_go_to_no_member_s_own_file
     }
 }
 
-/// The simulator refuses one adoption in eight.
+/// The simulator refuses one adoption in eight, so they need none.
 #[test]
-fn keepers_open_most_new_views_with_spare_files_and_wait_for_no_new_one() {
+fn keepers_open_a_new_view_with_spare_files_and_wait_for_no_new_one() {
     let opens_at_once = |seed: &u64| {
         let mut story = large_stores(*seed);
         let ((hub, _), view) = (hub_and_others(&story), story.view());
@@ -736,5 +736,5 @@ fn keepers_open_most_new_views_with_spare_files_and_wait_for_no_new_one() {
         story.expect("ship", SHIP);
         wait < ms(150)
     };
-    assert!((0..16).filter(opens_at_once).count() >= 6);
+    assert!((0..16).all(|seed| opens_at_once(&seed)));
 }

@@ -5,7 +5,7 @@ use crate::log::shared::layout::LONGEST_ROSTER;
 use crate::log::store::QUEUE_BYTES;
 use crate::types::disk::{StoreId, Tenure};
 use crate::types::messages::{Pack, ToKeeper};
-use crate::types::{Epoch, NodeId, Rare, Time, ViewId};
+use crate::types::{Epoch, NodeId, Rare, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -69,8 +69,7 @@ impl StoreStream {
         }
     }
 
-    pub fn appoint(&mut self, cx: &mut Context, view: ViewId, keeper: NodeId) {
-        let tenure = Tenure { view, id: cx.rng.u64(..) };
+    pub fn appoint(&mut self, cx: &mut Context, tenure: Tenure, keeper: NodeId) {
         cx.send_now(keeper, ToKeeper::Appoint(tenure, self.dismissed.clone()));
         self.keeping = Some(Keeping {
             tenure,

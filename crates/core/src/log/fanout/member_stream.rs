@@ -7,6 +7,7 @@ use super::remedies::Remedy;
 use crate::context::Context;
 use crate::log::store::QUEUE_BYTES;
 use crate::types::Rare;
+use crate::types::disk::Tenure;
 use crate::types::messages::{Lack, ToLogServer};
 use crate::types::{Epoch, NodeId, Time};
 
@@ -31,6 +32,8 @@ pub(super) struct MemberStream {
     owes_since: Time,
     /// Its store, by its place among the cell's. `None` until it has named one, and once its stream is broken.
     pub share: Option<(usize, PlaceInStore)>,
+    /// The tenure that it would like, if it is to be the keeper.
+    pub prepared: Option<Tenure>,
     /// It was last told to follow that when this epoch was marked.
     pub followed: Epoch,
     /// It was last pinged when this epoch was the next.
@@ -87,6 +90,7 @@ impl MemberStream {
             unacknowledged: Vec::new(),
             owes_since: Time(0),
             share: None,
+            prepared: None,
             followed: Epoch(0),
             pinged_before: Epoch(0),
             lack: None,

@@ -175,7 +175,10 @@ impl Fanout {
                 }
             }
             (ToFanout::Stored(epochs), Some(stream)) => self.count(cx, view, stream, &epochs),
-            (ToFanout::InStore(id), Some(stream)) => self.note_store(cx, view, stream, id),
+            (ToFanout::InStore(id, prepared), Some(stream)) => {
+                self.streams[stream].prepared = prepared.filter(|tenure| tenure.view == view.id);
+                self.note_store(cx, view, stream, id)
+            }
             (ToFanout::Bookmarked(tenure, epoch), Some(stream)) => {
                 self.note_bookmark(cx, stream, tenure, epoch)
             }
@@ -197,7 +200,7 @@ impl Fanout {
             }
             (ToFanout::Stored(_) | ToFanout::Needs(_) | ToFanout::Room { .. }, None) => {}
             (
-                ToFanout::InStore(_) | ToFanout::Bookmarked(..) | ToFanout::Kept(..) | ToFanout::Resigned(_),
+                ToFanout::InStore(..) | ToFanout::Bookmarked(..) | ToFanout::Kept(..) | ToFanout::Resigned(_),
                 None,
             ) => {}
             (ToFanout::Report(report), _) => cx.send(view.root, ToRoot::Report(from, report)),

@@ -58,7 +58,10 @@ impl Fanout {
             // Those after the last one come first.
             let keeper = sharers.max_by_key(|&member| (Some(member) < store.last_keeper, member));
             if let Some(keeper) = keeper.filter(|_| cx.now >= store.appoint_at && self.progress.is_some()) {
-                store.appoint(cx, view.id, keeper);
+                let prepared =
+                    self.streams.iter_mut().find(|it| it.member == keeper).and_then(|it| it.prepared.take());
+                let tenure = prepared.unwrap_or_else(|| Tenure { view: view.id, id: cx.rng.u64(..) });
+                store.appoint(cx, tenure, keeper);
             }
         }
         if !self.stores.is_empty() {
@@ -252,6 +255,13 @@ impl Fanout {
             self.appoint_keepers(cx, view);
         }
         is_unsettled
+    }
+
+    /// Whether a keeper, or a member that answers, has yet to store what it was sent.
+    pub fn is_writing(&self) -> bool {
+        let mut answering = self.streams.iter().filter(|stream| stream.is_answering());
+        answering.any(|stream| stream.unacknowledged.iter().any(|sent| !sent.is_packed))
+            || self.stores.iter().any(|store| store.keeping.as_ref().is_some_and(|keeping| keeping.owes()))
     }
 
     /// How long the slowest store takes over a pack.

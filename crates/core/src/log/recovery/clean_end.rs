@@ -7,7 +7,9 @@
 
 use super::rewrite;
 use crate::context::Context;
+use crate::log::Log;
 use crate::log::replica::Replicas;
+use crate::log::writer::LogWriter;
 use crate::types::messages::{Parting, Plan, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::quorum::has_ended_cleanly;
@@ -15,6 +17,18 @@ use crate::types::recovery_point::{ENDLESS, Progress, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
+
+impl Log {
+    /// On a hub: whether all the epochs that it has closed are durable and applied.
+    pub fn is_drained(&self) -> bool {
+        self.writer().and_then(LogWriter::epochs).is_some_and(|epochs| epochs.applied >= epochs.closed)
+    }
+
+    /// On a hub: whether a member that answers, or a keeper, is still writing.
+    pub fn is_cell_writing(&self) -> bool {
+        self.writer().is_some_and(|writer| writer.fanout.is_writing())
+    }
+}
 
 /// On the root.
 #[derive(Default)]

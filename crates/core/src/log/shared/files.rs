@@ -7,7 +7,7 @@ use super::layout::{HEAD_BYTES, MARK_BYTES, PackHead};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, StoreFile, StoreReaders, Tenure};
 use crate::types::recovery_point::History;
-use crate::types::{Epoch, Rare};
+use crate::types::{Epoch, Rare, ViewId};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A segment is as long as the members' own together, up to so many of those.
@@ -23,8 +23,8 @@ pub(super) struct OwnSegments {
     /// Oldest first, each with its last epoch.
     full: VecDeque<(KeptSegment, Epoch)>,
     free: VecDeque<KeptSegment>,
-    /// Too short for packs. It is to be the next tenure's file of marks.
-    for_marks: Option<u32>,
+    /// With the operations that have yet to make them.
+    next: Option<(FirstFiles, Vec<OpId>)>,
     count: u32,
     /// Removing a file can hold up the whole disk while its blocks are discarded, so they go one at a time. With the
     /// segment that it is to become, if it is adopted.
@@ -40,8 +40,22 @@ struct KeptSegment {
 /// The unused files of a process's last tenure. With them its next one needs no new file, whose sync may take seconds.
 #[derive(Default)]
 pub(in crate::log) struct SpareFiles {
-    pub(super) marks: Option<StoreFile>,
+    pub(super) first: Option<FirstFiles>,
     pub(super) segments: Vec<StoreFile>,
+}
+
+/// The marks and the first segment of a tenure in the next view, which are all zeros. If that tenure comes, it need not
+/// even rename them, which would wait for the file system's journal.
+#[derive(Clone, Copy)]
+pub(super) struct FirstFiles {
+    pub tenure: Tenure,
+    pub segment_len: u64,
+}
+
+impl SpareFiles {
+    pub fn prepared(&self) -> Option<Tenure> {
+        self.first.map(|first| first.tenure)
+    }
 }
 
 /// The files of earlier keepers.
@@ -74,7 +88,7 @@ impl OwnSegments {
             offset: 0,
             full: VecDeque::new(),
             free: VecDeque::new(),
-            for_marks: None,
+            next: None,
             count: 1,
             tidying: None,
         };
@@ -87,7 +101,7 @@ impl OwnSegments {
     pub fn into_spares(self) -> SpareFiles {
         let file = |segment| StoreFile::Segment(self.tenure, segment);
         SpareFiles {
-            marks: self.for_marks.map(file),
+            first: self.next.filter(|(_, unmade)| unmade.is_empty()).map(|(first, _)| first),
             segments: self.free.iter().rev().map(|free| file(free.segment)).collect(),
         }
     }
@@ -117,19 +131,22 @@ impl OwnSegments {
         self.offset = 0;
     }
 
-    /// Call it after a write, so that the write does not wait for it. A large store keeps one more for the next view,
+    /// Call it after a write, so that the write does not wait for it. A large store prepares for the next view too,
     /// once the backlog of this one's start is over.
     pub fn prepare(&mut self, cx: &mut Context, members: usize, is_short_of_room: bool) {
         let keeps_spares = length_in_members(members) > 1 && self.count > YOUNG_SEGMENTS && !is_short_of_room;
-        if self.free.len() <= usize::from(keeps_spares) && self.offset > self.open.len / 8 {
+        let is_adopting = matches!(self.tidying, Some((_, Some(_))));
+        if self.free.is_empty() && !is_adopting && self.offset > self.open.len / 8 {
             let next = self.allocate(cx, members);
             self.free.push_back(next);
         }
-        if keeps_spares && self.for_marks.is_none() {
-            let segment = self.next_number();
-            let file = File::Kept(StoreFile::Segment(self.tenure, segment));
-            cx.disk(file, Op::Allocate { len: MARK_BYTES as u64 });
-            self.for_marks = Some(segment);
+        if keeps_spares && self.next.is_none() {
+            let tenure = Tenure { view: ViewId(self.tenure.view.0 + 1), id: cx.rng.u64(..) };
+            let segment_len = draw_length(cx, members);
+            let files =
+                [(StoreFile::Marks(tenure), MARK_BYTES as u64), (StoreFile::Segment(tenure, 0), segment_len)];
+            let unmade = files.map(|(file, len)| cx.disk(File::Kept(file), Op::Allocate { len }));
+            self.next = Some((FirstFiles { tenure, segment_len }, unmade.into()));
         }
     }
 
@@ -175,13 +192,10 @@ impl OwnSegments {
         if let Some((_, Some(segment))) = self.tidying.take_if(|(tidying, _)| *tidying == op)
             && let Some(len) = adopted_len(data)
         {
-            if len > MARK_BYTES as u64 {
-                cx.reached(Rare::KeeperAdoptsSegment);
-                self.free.push_back(KeptSegment { segment, len });
-            } else {
-                cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Remove);
-            }
+            cx.reached(Rare::KeeperAdoptsSegment);
+            self.free.push_back(KeptSegment { segment, len });
         }
+        self.next.iter_mut().for_each(|(_, unmade)| unmade.retain(|&making| making != op));
     }
 
     fn next_number(&mut self) -> u32 {
@@ -198,14 +212,17 @@ impl OwnSegments {
     }
 
     fn allocate(&mut self, cx: &mut Context, members: usize) -> KeptSegment {
-        let least = cx.settings.limits.segment_bytes;
-        let most = least * length_in_members(members);
-        // All stores fill at one rate. With segments of one length, those of one disk would all write their zeros at once.
-        let len = most - cx.rng.u64(..=(most - least) / 2 / ALIGN as u64) * ALIGN as u64;
-        let segment = self.next_number();
+        let (len, segment) = (draw_length(cx, members), self.next_number());
         cx.disk(File::Kept(StoreFile::Segment(self.tenure, segment)), Op::Allocate { len });
         KeptSegment { segment, len }
     }
+}
+
+/// All stores fill at one rate. With segments of one length, those of one disk would all write their zeros at once.
+fn draw_length(cx: &mut Context, members: usize) -> u64 {
+    let least = cx.settings.limits.segment_bytes;
+    let most = least * length_in_members(members);
+    most - cx.rng.u64(..=(most - least) / 2 / ALIGN as u64) * ALIGN as u64
 }
 
 fn length_in_members(members: usize) -> u64 {

@@ -38,7 +38,7 @@ enum KeeperStage {
     Resigned,
 }
 
-/// It adopts a spare file for its marks and one for its first segment, and then surveys the store.
+/// It adopts a spare file for its marks and one for its first segment, unless they have its names. Then it surveys the store.
 struct Opening {
     dismissed: Vec<(Tenure, Epoch)>,
     spare_segments: Vec<StoreFile>,
@@ -69,12 +69,19 @@ impl Keeper {
     ) -> Keeper {
         let mut adopt =
             |spare: Option<StoreFile>, file| spare.map(|old| cx.disk(File::Kept(file), Op::Adopt(old)));
+        let (marks, segment, segment_len) = match spares.first {
+            Some(first) if first.tenure == tenure => (None, None, Some(first.segment_len)),
+            Some(first) => {
+                (Some(StoreFile::Marks(first.tenure)), Some(StoreFile::Segment(first.tenure, 0)), None)
+            }
+            None => (None, spares.segments.pop(), None),
+        };
         let mut opening = Opening {
             dismissed,
-            marks: adopt(spares.marks, StoreFile::Marks(tenure)),
-            segment: adopt(spares.segments.pop(), StoreFile::Segment(tenure, 0)),
+            marks: adopt(marks, StoreFile::Marks(tenure)),
+            segment: adopt(segment, StoreFile::Segment(tenure, 0)),
             spare_segments: spares.segments,
-            segment_len: None,
+            segment_len,
             survey: None,
         };
         opening.survey_when_ready(cx);

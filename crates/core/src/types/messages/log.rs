@@ -99,8 +99,8 @@ pub(crate) enum ToFanout {
     Hello(Incarnation),
     /// From a member: these epochs are synced. With none, it answers a ping.
     Stored(SmallVec<[Epoch; 2]>),
-    /// From a member: its fragments may go to this store.
-    InStore(StoreId),
+    /// From a member: its fragments may go to this store. It may have the files for such a tenure.
+    InStore(StoreId, Option<Tenure>),
     /// From a member: its directory has an open bookmark of that tenure, which has come to this epoch.
     Bookmarked(Tenure, Epoch),
     /// From a keeper: its packs through this epoch are marked, and no seal came before that. With none, it is ready.
