@@ -38,6 +38,31 @@ The hubs' word is used only for a planned view that directly follows a live one.
 | Stop first, and commit the view and its point as one entry | It is the simplest. But the new view could neither open its links beforehand nor work during the commit |
 | Propose the point without waiting for the hubs to be ready | It saves one round trip. But a hub could then be sent an epoch before its plan |
 
+## Measured
+`rolling` on 600 processes and 32 cores at the full rate, cut to its first three or four stops. Builds were paused, but other work had left the disk busy. Each row is one run, and all verified. With no fault, p99 was about 60 ms.
+
+| Build | p99 of the run, ms | Longest wait at each stop, ms | Given up |
+|---|--:|---|--:|
+| 331f7e90 | never | 824, then over 8,000 | 2.3% |
+| With handovers, and members that [wait for their keepers](store-failover.md) | 3,162 | 680, then 6,242 and 4,889 in a backlog that grew | none |
+| And keepers' files that need no renaming, and a scheduler that works off backlogs | 1,166 | 586, 415, 776, 836 or more | 0.14% |
+| The same, but members write for themselves until their keeper is ready | 5,319 | 1,244, then 7,507 | none, in 11 s |
+
+**The aim, three times the usual p99, is missed.** The last losses were on three restarted members, which [repaired what they did not owe](repair.md#the-rules) while their clients waited.
+The pause of the third row, in ms from when the first hub stopped, as the range of four stops:
+
+| The median hub has | At | Why |
+|---|--:|---|
+| ended the old view | 13 to 84 | The epochs under way |
+| been sent the plan | 46 to 126 | The root waits for the last new hub, which runs at a plain member's priority until it has entered the view |
+| heard that the view is live | 108 to 206 | Raft syncs on 600 nodes. The waiting transactions run meanwhile |
+| seen its first epoch durable | 283 to 457 | Each keeper writes a mark, each member reads that and syncs a bookmark, and then comes the first pack |
+
+So over half of the pause is the opening of the stores, which the design had not reckoned with: it was older than they are. To remove that, a tenure must outlast a clean end, or open before its view is live. Either changes what a mark proves, and neither was tried.
+In the simulator, with 150 nodes on quiet hosts and no stores, the longest wait of a stop's second fell from 137 to 80 ms, where p99 is usually 35.
+
+**Our wrong guess** was that the protocol's steps made the waits of `rolling`. At 331f7e90 they were a fifth of a second of the first stop. Then [every keeper's disk seemed to hang](store-failover.md), and the backlog never went.
+
 ## How we know
 `crates/core/tests/model/handover.rs` came first, and each of five weakened rules breaks it. `crates/sim/tests/handover.rs` kills and freezes six roles at eight steps.
 `harbor sim --handovers` strikes with every kind of fault in the midst of handovers. Two planted bugs are caught: closing an epoch ahead, and taking any end for a clean one.
