@@ -9,7 +9,6 @@ use super::rewrite;
 use crate::context::Context;
 use crate::log::Log;
 use crate::log::replica::Replicas;
-use crate::log::writer::LogWriter;
 use crate::types::messages::{Parting, Plan, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::quorum::has_ended_cleanly;
@@ -21,7 +20,7 @@ use std::collections::BTreeMap;
 impl Log {
     /// On a hub: whether all the epochs that it has closed are durable and applied.
     pub fn is_drained(&self) -> bool {
-        self.writer().and_then(LogWriter::epochs).is_some_and(|epochs| epochs.applied >= epochs.closed)
+        self.writer().and_then(|writer| writer.epochs()).is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
     /// On a hub: whether a member that answers, or a keeper, is still writing.
