@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 /// Oldest first.
 #[derive(Default)]
-pub(super) struct Lobby(VecDeque<Visitor>);
+pub(super) struct RequestLobby(VecDeque<Visitor>);
 
 struct Visitor {
     /// Its request's, which is seldom in the cache.
@@ -20,7 +20,7 @@ struct Visitor {
     request: Box<Request>,
 }
 
-impl Lobby {
+impl RequestLobby {
     /// Others wait for any other, or it must keep its order with the news of its last turn.
     pub fn may_hold(request: &Request) -> bool {
         !request.is_urgent && request.reserved.is_none() && request.token_id.is_none()

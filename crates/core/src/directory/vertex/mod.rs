@@ -15,7 +15,7 @@ use crate::quota::Quota;
 use crate::types::messages::{Claim, DirectoryMessage, Down, Level, Request, Up};
 use crate::types::view::View;
 use crate::types::{ObjectId, Rare, Time};
-use lobby::Lobby;
+use lobby::RequestLobby;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub(crate) struct Vertex {
     returns: u64,
     /// Messages that wait for the next poll, as if they were still on their links. The hubs' windows bound them.
     put_off: VecDeque<DirectoryMessage>,
-    lobby: Lobby,
+    lobby: RequestLobby,
     quota: Quota,
 }
 
@@ -44,7 +44,7 @@ impl Vertex {
             gate: Gate::new(cx, view, level, parent),
             returns: 0,
             put_off: VecDeque::new(),
-            lobby: Lobby::default(),
+            lobby: RequestLobby::default(),
             quota: Quota::default(),
         })
     }
@@ -111,7 +111,7 @@ impl Vertex {
             self.gate.done(cx.now, ticket, Some(counted_by), Duration::from_micros(body_us.into()));
         }
         match (message, self.parent) {
-            (Up::Request(request), _) if self.is_behind() && Lobby::may_hold(&request) => {
+            (Up::Request(request), _) if self.is_behind() && RequestLobby::may_hold(&request) => {
                 cx.reached(Rare::RequestWaitsInLobby);
                 self.lobby.push(cx.now, request)
             }
