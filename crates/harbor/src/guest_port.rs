@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long callers are left in the kernel's queue when the process has no descriptor for them.
@@ -34,7 +34,7 @@ struct GuestPort {
     harbor: Harbor,
     /// It may name members that have joined since this one started.
     config_file: Option<PathBuf>,
-    tls: Option<(TlsAcceptor, TlsConnector)>,
+    tls: Option<(tls::Acceptor, TlsConnector)>,
     passes: Passes,
     most_strangers: usize,
     resolver: Resolver,
@@ -58,7 +58,7 @@ impl Harbor {
         let port = GuestPort {
             harbor: Harbor::unowned(self.node().clone()),
             config_file,
-            tls: tls.map(|(acceptor, connector)| (acceptor.into(), connector.into())),
+            tls: tls.map(|(acceptor, connector)| (tls::Acceptor::new(acceptor), connector.into())),
             passes: Passes::new(room.saturating_sub(most_strangers).max(2)),
             most_strangers,
             resolver: Resolver::new(),

@@ -5,14 +5,15 @@
 //! session back. So a connection has one step under way at most, and a closed one costs nothing more.
 
 use crate::os::Mutex;
-use crate::os::{BlockingPool, EACH_SIGNAL, Epoll, EventFd};
+use crate::os::{EACH_SIGNAL, Epoll, EventFd, SpareTask};
+use crate::tls;
 use std::io;
 use std::sync::Arc;
 
 pub(super) struct Handshakes {
     /// Apart, so that no flood of callers holds up this node's own calls.
-    accepted: BlockingPool,
-    dialled: BlockingPool,
+    accepted: tls::Handshakes,
+    dialled: tls::Handshakes,
     /// The tokens of the connections whose steps are done.
     done: Arc<(Mutex<Vec<u64>>, EventFd)>,
 }
@@ -22,17 +23,23 @@ impl Handshakes {
     pub fn new(epoll: &Epoll, token: u64) -> io::Result<Handshakes> {
         let signal = EventFd::new()?;
         epoll.add(&signal, token, EACH_SIGNAL)?;
-        let pool = || BlockingPool::new("harbor-tls", 2);
+        let pool = || tls::Handshakes::new(2);
         Ok(Handshakes { accepted: pool(), dialled: pool(), done: Arc::new((Mutex::default(), signal)) })
     }
 
-    pub fn run(&self, token: u64, is_dialled: bool, step: impl FnOnce() + Send + 'static) {
+    pub fn run(
+        &self,
+        token: u64,
+        is_dialled: bool,
+        is_hello: bool,
+        step: impl FnOnce() + Send + 'static,
+    ) -> Option<SpareTask> {
         let done = self.done.clone();
-        if is_dialled { &self.dialled } else { &self.accepted }.run(move || {
+        if is_dialled { &self.dialled } else { &self.accepted }.run(is_hello, move || {
             step();
             done.0.lock().push(token);
             done.1.signal();
-        });
+        })
     }
 
     pub fn take_done(&self) -> Vec<u64> {

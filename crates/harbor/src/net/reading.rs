@@ -77,10 +77,12 @@ impl Net {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let scratch = unshared(&mut self.scratch, READ_AT_ONCE);
         if connection.socket.is_handshaking() {
+            let is_hello = connection.socket.awaits_hello();
             if let Some(step) = connection.socket.lend(scratch)? {
                 connection.blocked = false;
                 self.epoll.remove(&connection.socket)?;
-                self.handshakes.run(token, connection.link.is_some(), step);
+                connection.socket.queued =
+                    self.handshakes.run(token, connection.link.is_some(), is_hello, step);
             }
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use super::greeting::MAX_GREETING;
 use super::transport;
-use crate::os::Mutex;
+use crate::os::{Mutex, SpareTask};
 use crate::tls;
 use harbor_core::NodeId;
 use rustix::buffer::spare_capacity;
@@ -31,6 +31,8 @@ pub(crate) struct Socket {
     tls: Option<Box<rustls::Connection>>,
     /// Has the session in place of `tls`, while another thread works on it.
     loan: Option<Arc<Mutex<Option<HandshakeStep>>>>,
+    /// The step of a caller's hello, which goes with the socket.
+    pub(super) queued: Option<SpareTask>,
     /// Bytes that have come off the wire for TLS, which holds on to them until a message is whole.
     tls_received: usize,
     /// The most bytes in a segment, unless that is left to the kernel.
@@ -91,7 +93,15 @@ impl Socket {
     pub fn adopt(stream: socket2::Socket, tls: Option<rustls::Connection>) -> io::Result<Socket> {
         transport::configure(&stream)?;
         let (stream, tls) = (Arc::new(stream), tls.map(Box::new));
-        Ok(Socket { stream, tls, loan: None, tls_received: 0, segment_bytes: None, passed: Passed::Unwanted })
+        Ok(Socket {
+            stream,
+            tls,
+            loan: None,
+            queued: None,
+            tls_received: 0,
+            segment_bytes: None,
+            passed: Passed::Unwanted,
+        })
     }
 
     /// Whether it has no TLS.
@@ -173,6 +183,10 @@ impl Socket {
         self.loan.is_some() || self.tls.as_ref().is_some_and(|session| session.is_handshaking())
     }
 
+    pub fn awaits_hello(&self) -> bool {
+        matches!(self.tls.as_deref(), Some(rustls::Connection::Server(session)) if tls::awaits_hello(session))
+    }
+
     pub fn is_connected(&self) -> bool {
         self.stream.peer_addr().is_ok()
     }
@@ -182,6 +196,7 @@ impl Socket {
         if self.loan.is_some() {
             return Ok(None);
         }
+        let (is_hello, stream) = (self.awaits_hello(), Arc::downgrade(&self.stream));
         let room = &mut scratch[..=MAX_HANDSHAKE.saturating_sub(self.tls_received)];
         let count = count_read((&*self.stream).read(room))?;
         let Some(session) = self.tls.take_if(|_| count > 0) else { return Ok(None) };
@@ -189,7 +204,9 @@ impl Socket {
         let step = HandshakeStep { session, received: room[..count].to_vec(), plain: Ok(Vec::new()) };
         let step = Arc::downgrade(self.loan.insert(Arc::new(Mutex::new(Some(step)))));
         Ok(Some(move || {
-            if let Some(step) = step.upgrade() {
+            // The loop then finds the close.
+            let has_left = || stream.upgrade().is_none_or(|stream| tls::has_left(&*stream));
+            if let Some(step) = step.upgrade().filter(|_| !(is_hello && has_left())) {
                 step.lock().iter_mut().for_each(HandshakeStep::run);
             }
         }))

@@ -34,7 +34,7 @@ pub(crate) use locks::{Condvar, MutexGuard};
 pub(crate) use mounts::Mounts;
 pub use mounts::free_disk_bytes;
 pub(crate) use own_user::is_own_user;
-pub(crate) use pool::BlockingPool;
+pub(crate) use pool::{BlockingPool, SpareTask};
 pub(crate) use private_file::{is_file_or_draft, open_in, write_private, write_private_in};
 pub use queued_stderr::QueuedStderr;
 pub(crate) use resolver::Resolver;

@@ -5,9 +5,13 @@
 //! and `cluster.harbor`, for guests that come by way of a load balancer.
 //! A packet that comes by way of a third node must bear its sender's signature, and that certificate.
 
+mod handshakes;
 mod signatures;
 mod verifier;
 
+pub(crate) use handshakes::{Acceptor, awaits_hello};
+#[doc(hidden)]
+pub use handshakes::{Handshakes, has_left};
 pub use rustls;
 pub(crate) use signatures::Signatures;
 

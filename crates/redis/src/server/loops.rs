@@ -18,9 +18,8 @@ pub struct Loops {
     turn: usize,
 }
 
-/// Its one other thread is for TLS handshakes.
 pub fn runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread().max_blocking_threads(1).enable_io().enable_time().build()
+    Builder::new_current_thread().enable_io().enable_time().build()
 }
 
 impl Loops {

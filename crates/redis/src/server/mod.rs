@@ -15,6 +15,7 @@ use crate::limits;
 use crate::session::Service;
 use connection::Connection;
 use futures_lite::FutureExt;
+use harbor::tls::Handshakes;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
 use loops::Loops;
@@ -32,6 +33,8 @@ use tokio::time::{sleep, timeout};
 /// How long a stopping server lets connections send the replies that they owe.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
+const HANDSHAKE_THREADS: usize = 4;
+
 /// Dropping it stops listening, and closes every connection.
 pub struct Server {
     address: SocketAddr,
@@ -42,7 +45,7 @@ pub struct Server {
 /// What all connections use.
 struct Shared {
     service: Arc<Service>,
-    tls: Option<Arc<ServerConfig>>,
+    tls: Option<(Arc<ServerConfig>, Handshakes)>,
     buffers: Arc<Buffers>,
     /// Apart, so that those who have not logged in can take nothing from those who have.
     strangers_buffers: Arc<Pool>,
@@ -71,7 +74,7 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
     config.check_port(harbor.id(), "resp", &address.to_string())?;
     let shared = Arc::new(Shared {
         service: Service::new(harbor),
-        tls: harbor::tls::acceptor(config, harbor.id())?,
+        tls: harbor::tls::acceptor(config, harbor.id())?.map(|tls| (tls, Handshakes::new(HANDSHAKE_THREADS))),
         buffers: Buffers::new(limits::OWN_BUFFER_BYTES, limits::SHARED_BUFFER_BYTES),
         strangers_buffers: Pool::new(limits::OWN_STRANGER_BYTES, limits::SHARED_STRANGER_BYTES),
     });

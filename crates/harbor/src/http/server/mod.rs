@@ -10,6 +10,7 @@ use crate::Harbor;
 use crate::http::access::{Access, access_of};
 use crate::http::monitor::Sampler;
 use crate::net::Strangers;
+use crate::tls::Acceptor;
 use anyhow::Result;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -24,7 +25,6 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
-use tokio_rustls::TlsAcceptor;
 
 /// How long a connection may take over its handshake, or sit between requests.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Endpoint {
     harbor: Harbor,
     build: &'static str,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Acceptor>,
     sampler: Sampler,
     hooks: BTreeMap<&'static str, Hook>,
     /// Held by the one request that may be searching for the names of objects.
@@ -60,7 +60,7 @@ struct AuthState {
 impl Endpoint {
     /// `config_file` is read again when it changes, to learn the addresses of nodes that joined later.
     pub fn new(harbor: Harbor, config_file: Option<PathBuf>) -> Result<Endpoint> {
-        let tls = crate::tls::acceptor(harbor.config(), harbor.id())?.map(TlsAcceptor::from);
+        let tls = crate::tls::acceptor(harbor.config(), harbor.id())?.map(Acceptor::new);
         let build = concat!(env!("CARGO_PKG_VERSION"), " embedded");
         let (hooks, searching) = Default::default();
         let long_calls = Arc::new(tokio::sync::Semaphore::new(super::runtime::LONG_CALLS));

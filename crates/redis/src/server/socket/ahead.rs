@@ -5,10 +5,11 @@
 //!
 //! Under TLS a close is bytes too, as many as the client likes. Only decrypting them tells it from a request.
 
-use super::{CHUNK, Socket, TICK, is_closed};
+use super::{CHUNK, Socket, TICK};
 use crate::host::Ahead;
 use crate::limits;
 use crate::server::room::Side;
+use harbor::tls::has_left;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -89,7 +90,7 @@ impl Socket<'_> {
             let has_room = self.room.may_hold(Side::Input, self.room_for(self.given))
                 && self.ahead_bytes() < limits::DECRYPTED_AHEAD_BYTES;
             // One that has closed can send no more, so this only moves what the kernel held for it.
-            if !has_room && !is_closed(self.stream) {
+            if !has_room && !has_left(self.stream) {
                 self.backlog.note_left(end - self.traffic);
                 return end - self.traffic;
             }

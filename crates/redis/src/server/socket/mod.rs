@@ -17,7 +17,7 @@ use crate::limits;
 use backlog::Backlog;
 use futures_lite::future::or;
 use harbor::tls::rustls::{ServerConfig, ServerConnection};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use harbor::tls::{Handshakes, has_left};
 use rustix::net::sockopt;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -45,6 +45,7 @@ pub struct Socket<'a> {
     events: AsyncFd<BorrowedFd<'a>>,
     may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
+    handshakes: Option<&'a Handshakes>,
     backlog: Backlog,
     unsent: VecDeque<u8>,
     /// A write has failed, so replies are thrown away. What the client has sent still runs.
@@ -67,7 +68,7 @@ pub struct Socket<'a> {
 impl<'a> Socket<'a> {
     pub fn new(
         stream: &'a TcpStream,
-        tls: Option<Arc<ServerConfig>>,
+        tls: Option<&'a (Arc<ServerConfig>, Handshakes)>,
         buffers: &Arc<Buffers>,
     ) -> io::Result<Socket<'a>> {
         stream.set_nodelay(true)?;
@@ -76,7 +77,9 @@ impl<'a> Socket<'a> {
         sockopt::set_tcp_keepidle(stream, limits::SILENCE)?;
         sockopt::set_tcp_keepintvl(stream, limits::SILENCE / 3)?;
         sockopt::set_tcp_keepcnt(stream, 3)?;
-        let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?.map(Box::new);
+        let handshakes = tls.map(|(_, handshakes)| handshakes);
+        let tls = tls.map(|(config, _)| ServerConnection::new(config.clone()));
+        let tls = tls.transpose().map_err(io::Error::other)?.map(Box::new);
         // SAFETY: a borrowed descriptor stays open for as long as the borrow.
         let events = unsafe { AsyncFd::register(stream.as_fd()) }?;
         Ok(Socket {
@@ -84,6 +87,7 @@ impl<'a> Socket<'a> {
             events,
             may_have_input: false,
             tls,
+            handshakes,
             backlog: Backlog::new(),
             unsent: VecDeque::new(),
             is_deaf: false,
@@ -201,15 +205,13 @@ impl<'a> Socket<'a> {
 
     /// Reads once, and has another thread work out the step: a stranger's cryptography must not hold up the loop.
     async fn shake_hands(&mut self, input: &mut Vec<u8>) -> io::Result<bool> {
-        let mut tls = self.tls.take().expect("only TLS has a handshake");
+        let (mut tls, handshakes) = self.tls.take().zip(self.handshakes).expect("only TLS has a handshake");
         let read = tls.read_tls(&mut self.stream);
         if read.is_ok() {
-            // The session remembers a failure, and gives it again below.
-            let step = move || {
-                _ = tls.process_new_packets();
-                tls
+            let leaves = async {
+                while !has_left(self.stream) && matches!(self.wait(Interest::READABLE).await, Ok(false)) {}
             };
-            tls = tokio::task::spawn_blocking(step).await?;
+            tls = handshakes.step(tls, leaves).await?;
         }
         self.tls = Some(tls);
         let before = input.len();
@@ -403,11 +405,6 @@ impl Write for Socket<'_> {
         self.send_some();
         Ok(())
     }
-}
-
-/// Whether the client has closed its end, or reset the connection. The kernel knows that before the input has been read.
-pub fn is_closed(stream: &TcpStream) -> bool {
-    poll(&mut [PollFd::new(stream, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }
 
 /// A buffer is charged for its capacity, so it gives that back as it drains.
