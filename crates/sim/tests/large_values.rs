@@ -5,7 +5,7 @@ use harbor_core::NodeId;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
-use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, Txn, ms, txn};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, Txn, ms, reader, txn};
 
 const WINDOW: usize = 64 << 10;
 
@@ -232,6 +232,48 @@ fn a_recovery_carries_an_epoch_that_takes_long_to_cross_the_links() {
     story.expect_commit(write);
     assert_eq!(story.view().id.0, view.0 + 1);
     story.expect("chart/63", 1);
+}
+
+/// A window takes 100 ms on this link, and all the large work that waits takes 340.
+#[test]
+fn small_work_passes_large_work_of_any_kind_and_the_link_stays_full() {
+    const VALUE: usize = 56_000;
+    let kinds: [fn(&str) -> Txn; 3] = [
+        |name| reader().read(name),
+        |name| txn().read(name).add(&format!("{name}/seen"), 1),
+        |name| txn().add(name, 1),
+    ];
+    for (kind, large) in kinds.into_iter().enumerate() {
+        let mut story = Story::with(Setup::new(5).with(|settings| {
+            (settings.limits.window_bytes, settings.cache) = (1 << 20, kind == 2);
+        }));
+        let (hub, member) = story.hub_and_member();
+        let names = Vec::from_iter((0..60).map(|number| format!("chart {number}")));
+        commit_all(&mut story, names.iter().map(|name| (hub, txn().add(name, 1).padded_to(VALUE))));
+        story.narrow_link(hub, member, 10_000_000);
+        let large = |name: &String| large(name).padded_to(if kind == 2 { VALUE } else { 0 });
+        let mut open = Vec::from_iter(names.iter().map(|name| story.submit(member, large(name))));
+        let (began, mut done, mut waits) = (story.now(), 0, Vec::new());
+        while story.now() - began < ms(3000) {
+            // Every other one is too heavy to need no room.
+            let small = txn().add(&format!("bell {}", waits.len() % 2), 1).padded_to(waits.len() % 2 * 1000);
+            let (small, since) = (story.submit(member, small), story.now());
+            while story.outcome(small).is_none() {
+                story.run_for(ms(1));
+                for (ticket, name) in open.iter_mut().zip(&names) {
+                    if story.outcome(*ticket).is_some() {
+                        story.expect_commit(*ticket);
+                        (*ticket, done) = (story.submit(member, large(name)), done + 1);
+                    }
+                }
+            }
+            waits.push(story.now() - since);
+        }
+        let longest = waits[waits.len() / 2..].iter().max().unwrap();
+        assert!(*longest < ms(80), "beside kind {kind}, small work waits {longest:?}");
+        // A written value crosses the link twice, for it comes back to be cached.
+        assert!(done * VALUE > if kind == 2 { 13_000_000 } else { 27_000_000 }, "only {done} of kind {kind}");
+    }
 }
 
 /// They are granted while their objects are still small, and each body keeps a copy for as long as it runs.

@@ -1,4 +1,4 @@
-//! A bound on the bytes that a member has written and that are not yet durable.
+//! A bound on the bytes that a member has written and that are not yet durable: a window, or less if the log's [`Depth`] is.
 //!
 //! Nobody knows what a body will write until it has run. If the budget is spent by then, the transaction waits here for a
 //! share. A *holder*, whose body has kept to its declared objects, waits with them, so that no rival costs it its run. Any
@@ -9,18 +9,21 @@
 //! Invariant: a holder waits for nothing but the log. Those who have the shares may be queued behind it, so it goes
 //! without room if none of them has a record out.
 
+use super::FairLine;
+use crate::link::Depth;
 use crate::table::Map;
+use crate::types::Time;
 use crate::types::client::TxnId;
 use crate::types::settings::Limits;
-use std::collections::VecDeque;
 
 /// How many windows of writes may wait in memory, in each line.
 const WAITING_WINDOWS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Budget {
-    shares: Map<TxnId, usize>,
+    shares: Map<TxnId, Share>,
     spent: usize,
+    depth: Depth,
     /// The two lines get as many bytes, so that a long one of sleepers keeps no objects held.
     holders: Line,
     sleepers: Line,
@@ -28,10 +31,16 @@ pub(crate) struct Budget {
     holders_lead: isize,
 }
 
+struct Share {
+    bytes: usize,
+    /// When it was last taken, and the bytes of the others then.
+    since: Time,
+    ahead: usize,
+}
+
 #[derive(Default)]
 struct Line {
-    /// Oldest first.
-    waiters: VecDeque<BudgetWaiter>,
+    waiters: FairLine<BudgetWaiter>,
     /// The writes of those that have kept their runs.
     kept: usize,
 }
@@ -57,7 +66,14 @@ pub(crate) enum BudgetGrantee {
 
 impl Budget {
     /// Takes a share for a record of this size, or else joins a line.
-    pub fn ask(&mut self, limits: &Limits, txn: TxnId, bytes: usize, may_hold: bool) -> BudgetVerdict {
+    pub fn ask(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        txn: TxnId,
+        bytes: usize,
+        may_hold: bool,
+    ) -> BudgetVerdict {
         if bytes <= limits.light_bytes() {
             return BudgetVerdict::Go;
         }
@@ -65,7 +81,7 @@ impl Budget {
         self.holders.leave(txn);
         let is_first = self.holders.is_empty() && self.sleepers.is_empty();
         if self.shares.contains_key(&txn) || is_first && self.has_room(limits) {
-            self.take(txn, bytes);
+            self.take(now, txn, bytes);
             return BudgetVerdict::Go;
         }
         let line = if may_hold { &self.holders } else { &self.sleepers };
@@ -79,23 +95,28 @@ impl Budget {
         BudgetVerdict::Sleep { keeps_run }
     }
 
-    pub fn next(&mut self, limits: &Limits, has_record_out: impl Fn(TxnId) -> bool) -> Option<BudgetGrantee> {
+    pub fn next(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        has_record_out: impl Fn(TxnId) -> bool,
+    ) -> Option<BudgetGrantee> {
         if self.holders.is_empty() || self.sleepers.is_empty() {
             self.holders_lead = 0;
         }
         let has_room = self.has_room(limits);
         if has_room && (self.holders.is_empty() || self.holders_lead > 0) {
-            let BudgetWaiter { txn, bytes, .. } = self.sleepers.remove(0)?;
+            let BudgetWaiter { txn, bytes, .. } = self.sleepers.pop()?;
             self.holders_lead -= bytes as isize;
-            self.take(txn, bytes);
+            self.take(now, txn, bytes);
             return Some(BudgetGrantee::Sleeper(txn));
         }
         if self.holders.is_empty() || !has_room && self.shares.keys().copied().any(has_record_out) {
             return None;
         }
-        let BudgetWaiter { txn, bytes, .. } = self.holders.remove(0)?;
+        let BudgetWaiter { txn, bytes, .. } = self.holders.pop()?;
         self.holders_lead += if has_room { bytes as isize } else { 0 };
-        self.take(txn, bytes);
+        self.take(now, txn, bytes);
         Some(BudgetGrantee::Holder(txn))
     }
 
@@ -104,12 +125,22 @@ impl Budget {
         self.holders.is_empty() && self.sleepers.is_empty() && self.holders_lead == 0
     }
 
+    /// Its record is durable.
+    #[inline]
+    pub fn note_durable(&mut self, now: Time, limits: &Limits, txn: TxnId) {
+        if !self.shares.is_empty()
+            && let Some(&Share { bytes, since, ahead }) = self.shares.get(&txn)
+        {
+            self.depth.note_trip(limits.window_bytes, ahead, bytes, now - since);
+        }
+    }
+
     /// The transaction has ended.
     pub fn release(&mut self, txn: TxnId) {
         if !self.shares.is_empty()
             && let Some(share) = self.shares.remove(&txn)
         {
-            self.spent -= share;
+            self.spent -= share.bytes;
         }
     }
 
@@ -119,13 +150,14 @@ impl Budget {
         self.release(txn);
     }
 
-    fn take(&mut self, txn: TxnId, bytes: usize) {
-        self.spent = self.spent + bytes - self.shares.insert(txn, bytes).unwrap_or(0);
+    fn take(&mut self, now: Time, txn: TxnId, bytes: usize) {
+        self.release(txn);
+        self.shares.insert(txn, Share { bytes, since: now, ahead: self.spent });
+        self.spent += bytes;
     }
 
-    /// Any room is room for one more, however large.
     fn has_room(&self, limits: &Limits) -> bool {
-        self.spent < limits.window_bytes
+        self.depth.has_room(limits.window_bytes, self.spent)
     }
 }
 
@@ -135,19 +167,21 @@ impl Line {
     }
 
     fn push(&mut self, waiter: BudgetWaiter) {
-        self.kept += if waiter.keeps_run { waiter.bytes } else { 0 };
-        self.waiters.push_back(waiter);
+        self.kept += waiter.kept();
+        self.waiters.push(waiter.bytes, waiter);
     }
 
     fn leave(&mut self, txn: TxnId) {
-        if let Some(place) = self.waiters.iter().position(|waiter| waiter.txn == txn) {
-            self.remove(place);
-        }
+        self.waiters.remove(|waiter| waiter.txn == txn).inspect(|(_, waiter)| self.kept -= waiter.kept());
     }
 
-    fn remove(&mut self, place: usize) -> Option<BudgetWaiter> {
-        let waiter = self.waiters.remove(place)?;
-        self.kept -= if waiter.keeps_run { waiter.bytes } else { 0 };
-        Some(waiter)
+    fn pop(&mut self) -> Option<BudgetWaiter> {
+        self.waiters.pop().map(|(_, waiter)| waiter).inspect(|waiter| self.kept -= waiter.kept())
+    }
+}
+
+impl BudgetWaiter {
+    fn kept(&self) -> usize {
+        if self.keeps_run { self.bytes } else { 0 }
     }
 }

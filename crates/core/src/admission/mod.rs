@@ -11,7 +11,7 @@
 //! | [`queue`] | hub | requests under way, and their objects. Its window follows the latency by a [`stretch`] |
 //! | [`credit`] | both | extensions of turns, where many are in vain |
 //!
-//! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
+//! What waits for room does so in a [`deadline_queue`], or for bytes in a [`fair_line`]. At member and hub alike, [`shares`] keeps one object from
 //! taking all the room. Work is *let in* here; to *admit* is the directory's word, for giving it a place in the order.
 //!
 //! Urgent requests bypass the hub's queue (`queue.rs::is_urgent`): those with the priority token, those with a
@@ -25,6 +25,7 @@ mod asking;
 mod budget;
 mod credit;
 mod deadline_queue;
+mod fair_line;
 mod kept;
 mod member_queues;
 mod places;
@@ -38,6 +39,7 @@ pub(crate) use asking::{Asking, Need};
 pub(crate) use budget::{Budget, BudgetGrantee, BudgetVerdict};
 pub(crate) use credit::{Credit, MOST_EXTENSIONS};
 pub(crate) use deadline_queue::TimeBounds;
+pub(crate) use fair_line::FairLine;
 pub(crate) use kept::KeptValues;
 pub(crate) use places::{Place, Places};
 pub(crate) use queue::{AdmissionQueue, Waiting};

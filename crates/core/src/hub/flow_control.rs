@@ -5,6 +5,7 @@
 //! So an object that finds its link full goes hollow (`object_table/hollow.rs`). Small ones and refills wait for room,
 //! which costs next to nothing, since values are shared.
 
+use crate::admission::FairLine;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::Rare;
@@ -12,7 +13,6 @@ use crate::types::messages::{Destination, ObjectTransfer, ToHub};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{NodeId, ObjectId};
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// Objects go straight from hub to hub, whatever way their orders came.
@@ -38,10 +38,10 @@ struct Shipment {
     hot: bool,
 }
 
-/// The bytes that are out on one link, and what waits for room, oldest first.
+/// The bytes that are out on one link, and what waits for room.
 pub(super) struct ByteWindow<T> {
     pub bytes: usize,
-    pub waiting: VecDeque<T>,
+    pub waiting: FairLine<T>,
 }
 
 impl FlowControl {
@@ -89,7 +89,7 @@ impl FlowControl {
             shipment.leave(cx, hub, window);
         } else {
             cx.reached(Rare::ObjectWaitsForRoomOnLink);
-            window.waiting.push_back(shipment);
+            window.waiting.push(shipment.transfer.value.len(), shipment);
         }
     }
 
@@ -109,7 +109,7 @@ impl FlowControl {
         let Some(window) = self.outbound.get_mut(&from) else { return };
         window.release(bytes);
         while window.has_room(cx)
-            && let Some(shipment) = window.waiting.pop_front()
+            && let Some((_, shipment)) = window.waiting.pop()
         {
             shipment.leave(cx, from, window);
         }
@@ -141,6 +141,6 @@ impl<T> ByteWindow<T> {
 
 impl<T> Default for ByteWindow<T> {
     fn default() -> ByteWindow<T> {
-        ByteWindow { bytes: 0, waiting: VecDeque::new() }
+        ByteWindow { bytes: 0, waiting: FairLine::default() }
     }
 }

@@ -41,6 +41,7 @@ mod flow_control;
 mod guests;
 mod hushes;
 mod inspect;
+mod member_windows;
 mod object_table;
 mod postponed;
 mod prefetch;
@@ -245,7 +246,7 @@ impl Hub {
                 self.crowds.note(cx, from, &request);
                 self.take_request(cx, self.waiting(cx, member_index, *request))
             }
-            ToHub::SnapshotDropped { bytes } => self.snapshots.release(cx, member_index, bytes),
+            ToHub::SnapshotDropped { bytes } => self.snapshots.note_dropped(cx, member_index, bytes),
             ToHub::Present(number) => self.head_count.take_answer(cx, member_index, number, &self.sessions),
             ToHub::Report(report) => self.take_report(cx, member_index, report),
             ToHub::Wait { grant, read } => self.take_wait(cx, member_index, grant, read),
@@ -406,6 +407,8 @@ impl Hub {
             if let Some(step) = self.postponed.next_due() {
                 self.try_again(cx, step);
             } else if let Some(number) = self.turns.next_ready(cx, &self.table, &self.sessions) {
+                self.advance_turn(cx, number);
+            } else if let Some(number) = self.turns.next_with_room(cx, &self.sessions) {
                 self.advance_turn(cx, number);
             } else if let Some(waiting) = self.admission_queue.next(cx) {
                 self.let_in(cx, waiting);

@@ -8,6 +8,7 @@
 //! such a link may be behind all that, so its delay is no sign of a failure. On a narrow line one packet alone
 //! takes that long. The driver then tells of its bytes as they come, and the receiver tells the sender.
 
+use super::depth::Depth;
 use crate::types::packet::{Body, Packet, Signal};
 use crate::types::settings::Limits;
 use crate::types::{Effect, Incarnation, NodeId, Time};
@@ -34,6 +35,17 @@ pub(super) struct LinkCredit {
     pub narrow_at: Time,
     /// When the link was last busy, either way.
     pub busy_at: Time,
+    depth: Depth,
+    timed: Option<TimedMark>,
+}
+
+/// The one mark at a time whose receipt is timed.
+struct TimedMark {
+    at: Time,
+    sent: u64,
+    /// The bytes without a receipt that it follows: those before the last mark, and those since.
+    ahead: u32,
+    bytes: u32,
 }
 
 impl Flow {
@@ -58,6 +70,9 @@ impl Flow {
     ) {
         link.sent += bytes as u64;
         if link.sent - link.marked >= self.packet_bytes {
+            let (ahead, bytes) =
+                (link.marked.saturating_sub(link.received) as u32, (link.sent - link.marked) as u32);
+            link.timed.get_or_insert(TimedMark { at: now, sent: link.sent, ahead, bytes });
             self.mark(now, to, link, has_more, effects);
         }
     }
@@ -100,6 +115,15 @@ impl Flow {
                 if to == self.incarnation && link.received < sent && sent <= link.sent =>
             {
                 link.received = sent;
+                if let Some(TimedMark { at, ahead, bytes, .. }) = link.timed.take_if(|mark| mark.sent <= sent)
+                {
+                    link.depth.note_trip(
+                        self.window_bytes as usize,
+                        ahead as usize,
+                        bytes as usize,
+                        now - at,
+                    );
+                }
                 link.sent - sent >= self.packet_bytes
             }
             Signal::Receipt { .. } => false,
@@ -141,7 +165,12 @@ impl Flow {
 impl LinkCredit {
     /// The driver has dropped its queue.
     pub fn link_broken(&mut self) {
-        (self.marked, self.received) = (self.sent, self.sent);
+        (self.marked, self.received, self.timed) = (self.sent, self.sent, None);
+    }
+
+    /// With so many more bytes that have yet to be sent.
+    pub fn is_deep(&self, window_bytes: usize, queued: usize) -> bool {
+        !self.depth.has_room(window_bytes, (self.sent - self.received) as usize + queued)
     }
 }
 

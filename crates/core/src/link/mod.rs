@@ -8,6 +8,7 @@
 //! | [`steps`] | when the steps of the tick fall |
 //! | [`send_queue`] | one link's messages, cut into packets |
 //! | [`flow`] | each link's credit of bytes |
+//! | [`depth`] | how much of that is worth using for large work |
 //! | [`health`] | how long each peer has been silent, and how slow its link is |
 //! | [`probes`] | which of the links that the view depends on are being watched |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
@@ -18,6 +19,7 @@
 //! | [`proofs`] | (no state) the signatures on what a third node brings |
 
 mod context;
+mod depth;
 mod detours;
 mod flow;
 mod health;
@@ -37,6 +39,7 @@ mod trials;
 mod trickle;
 
 pub(crate) use context::LinkContext;
+pub(crate) use depth::Depth;
 pub(crate) use health::LinkSpeed;
 pub(crate) use outbox::Outbox;
 pub(crate) use proofs::HeardHeartbeats;

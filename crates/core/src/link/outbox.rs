@@ -264,6 +264,13 @@ impl Outbox {
         self.peers.get(to).map_or(0, |peer| peer.outgoing.messages.backlog_bytes())
     }
 
+    /// Whether more for that peer would only stand in the link's queue.
+    pub fn is_deep(&self, window_bytes: usize, to: NodeId) -> bool {
+        self.peers
+            .get(to)
+            .is_some_and(|peer| peer.credit.is_deep(window_bytes, peer.outgoing.messages.bytes()))
+    }
+
     /// Whether anything has been sent to that peer in this view.
     pub fn has_link(&self, to: NodeId) -> bool {
         let link = self.peers.get(to).map(|peer| &peer.outgoing);

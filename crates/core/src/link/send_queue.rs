@@ -60,6 +60,10 @@ impl SendQueue {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.next.len() + self.long.as_ref().map_or(0, |(long, sent)| long.len() - sent) + self.behind_bytes
+    }
+
     /// Where a message of so many bytes will be written.
     pub fn prefetch_room(&self, bytes: usize, burst: &mut Burst) {
         let last = self.last.as_deref().filter(|_| self.next.capacity() == 0);

@@ -338,7 +338,7 @@ impl LocalMember {
     fn share_out_budget(&mut self, cx: &mut Context) {
         while let Some(grantee) = self
             .budget
-            .next(&cx.settings.limits, |id| self.txns.get(id).is_some_and(|txn| txn.record.is_some()))
+            .next(cx.now, &cx.settings.limits, |id| self.txns.get(id).is_some_and(|txn| txn.record.is_some()))
         {
             match grantee {
                 BudgetGrantee::Holder(id) if self.txns.get(id).is_some() => self.proceed(cx, id),

@@ -55,7 +55,7 @@ impl LocalMember {
         // Those who have a share may be waiting for the priority token, so its holder must not wait for them.
         if !txn.uses_token() {
             let may_hold = txn.keeps_its_objects() && txn.contention.runs_in_turn();
-            match self.budget.ask(&cx.settings.limits, id, bytes + notes.len(), may_hold) {
+            match self.budget.ask(cx.now, &cx.settings.limits, id, bytes + notes.len(), may_hold) {
                 BudgetVerdict::Go => {}
                 BudgetVerdict::Hold => return cx.reached(Rare::RecordWaitsForBudget),
                 BudgetVerdict::Sleep { keeps_run } => return self.wait_for_budget(cx, id, keeps_run),
@@ -163,6 +163,7 @@ impl LocalMember {
                 txn.rare.edit().refusal = None;
                 self.confirm_refusal(cx, id, failure);
             } else if matches!(txn.hold(), Hold::Reported) {
+                self.budget.note_durable(cx.now, &cx.settings.limits, id);
                 self.finish(cx, id, Ok(()));
             } else if txn
                 .refused_bytes()

@@ -109,7 +109,8 @@ impl Driver {
         let Submission { shares_thread: shares, is_rationed, .. } = open.submission;
         let may_keep = !shares && !id.is_hosted();
         let will_keep = may_keep && open.will_pause;
-        let demand = Demand { shares, may_keep, will_keep, is_rationed, has_token: thread == Thread::Own };
+        let (has_token, passes) = (thread == Thread::Own, Demand::passes_for(&objects));
+        let demand = Demand { shares, may_keep, will_keep, is_rationed, has_token, passes };
         handle.set_has_token(demand.has_token);
         handle.set_handing(handing);
         let run = Running {

@@ -27,6 +27,7 @@ mod kept;
 mod large_values;
 
 use super::flow_control::ByteWindow;
+use super::member_windows::MemberWindows;
 use super::object_table::ObjectTable;
 use super::sessions::SessionTable;
 use crate::admission::Waiting;
@@ -65,6 +66,8 @@ pub(super) struct Snapshots {
     left_short: VecDeque<(SnapshotReader, usize)>,
     /// By member: the bytes of its readers' values, and the readers that wait for room.
     windows: Map<MemberIndex, ByteWindow<SnapshotReader>>,
+    /// The part of that which has been sent, and the answers that wait for room on its link.
+    sent: MemberWindows<ToMember>,
 }
 
 struct SnapshotReader {
@@ -101,6 +104,7 @@ impl Snapshots {
             large_values: LargeValues::default(),
             left_short: VecDeque::new(),
             windows: Map::default(),
+            sent: MemberWindows::default(),
         }
     }
 
@@ -285,6 +289,10 @@ impl Snapshots {
                 }
             }
         }
+        while let Some((member_index, bytes, answer)) = self.sent.next(cx, sessions) {
+            self.sent.of(member_index).fill(bytes);
+            cx.send_now(sessions.id(member_index), answer);
+        }
         self.share_out_room_to_gather(cx);
         self.put_follow_ups(cx, sessions);
         need_turns
@@ -307,19 +315,31 @@ impl Snapshots {
             let window = self.windows.entry(reader.asked.member_index).or_default();
             if reader.bytes == 0 && !window.has_room(cx) {
                 cx.reached(Rare::ReaderWaitsForRoomOnMemberLink);
-                return window.waiting.push_back(SnapshotReader { bytes, gathers: 0, ..reader });
+                return window.waiting.push(bytes, SnapshotReader { bytes, gathers: 0, ..reader });
             }
             window.fill(bytes);
         }
         let kept_as_of = Some(as_of).filter(|_| reader.asked.request.source != ValueSource::Snapshot);
-        cx.send_now(member, ToMember::Snapshot { ask, values: values.into(), is_counted, kept_as_of });
+        let answer = ToMember::Snapshot { ask, values: values.into(), is_counted, kept_as_of };
+        match is_counted {
+            true => self.sent.wait(reader.asked.member_index, bytes, answer),
+            false => cx.send_now(member, answer),
+        }
+    }
+
+    /// The member has finished with so many bytes that it was sent.
+    pub fn note_dropped(&mut self, cx: &Context, member_index: MemberIndex, bytes: usize) {
+        // A guest may name more.
+        let bytes = bytes.min(self.sent.bytes(member_index));
+        self.sent.of(member_index).release(bytes);
+        self.release(cx, member_index, bytes);
     }
 
     /// The member has so many bytes fewer out.
-    pub fn release(&mut self, cx: &Context, member_index: MemberIndex, bytes: usize) {
+    fn release(&mut self, cx: &Context, member_index: MemberIndex, bytes: usize) {
         self.windows.entry(member_index).or_default().release(bytes);
         while let Some(window) = self.windows.get_mut(&member_index).filter(|window| window.has_room(cx))
-            && let Some(reader) = window.waiting.pop_front()
+            && let Some((_, reader)) = window.waiting.pop()
         {
             window.fill(reader.bytes);
             self.line_up(reader);
@@ -328,6 +348,7 @@ impl Snapshots {
 
     pub fn drop_all_of(&mut self, member_index: MemberIndex) {
         self.windows.remove(&member_index);
+        self.sent.remove(member_index);
         self.waiting.retain(|reader| reader.asked.member_index != member_index);
         self.left_short.retain(|(reader, _)| reader.asked.member_index != member_index);
         self.waiting_follow_ups.retain(|reader| reader.asked.member_index != member_index);

@@ -19,7 +19,8 @@ impl Turns {
             turn.bytes = 0;
             return self.grant(cx, number, table, sessions);
         }
-        let window = self.windows.entry(turn.member_index).or_default();
+        let member_index = turn.member_index;
+        let is_first = self.called.take() == Some(number) || !self.windows.has_line(member_index);
         if turn.bytes > MAX_HELD_BYTES {
             // Otherwise the writers ahead may yet make them smaller.
             if turn.is_first() {
@@ -29,13 +30,13 @@ impl Turns {
                 );
                 self.drop_turn(cx, number, sessions);
             }
-        } else if window.has_room(cx) {
-            window.fill(turn.bytes);
+        } else if is_first && self.windows.has_room(cx, member_index, sessions.id(member_index)) {
+            self.windows.of(member_index).fill(turn.bytes);
             self.grant(cx, number, table, sessions);
         } else {
             cx.reached(Rare::TurnWaitsForRoomOnMemberLink);
             turn.awaits_room = true;
-            window.waiting.push_back(number);
+            self.windows.wait(member_index, turn.bytes, number);
         }
     }
 
@@ -59,31 +60,26 @@ impl Turns {
         firsts.filter(|&first| first != number).for_each(|first| self.hurry(cx, first, sessions));
     }
 
+    /// The next turn that has waited for its member to have room, and may now go on.
+    #[inline]
+    pub fn next_with_room(&mut self, cx: &Context, sessions: &SessionTable) -> Option<u64> {
+        let (.., number) = self.windows.next(cx, sessions)?;
+        self.turns.get_mut(&number).into_iter().for_each(|turn| turn.awaits_room = false);
+        self.called = Some(number);
+        self.called
+    }
+
     /// A grant is over, one way or another.
-    pub(super) fn take_back(
-        &mut self,
-        cx: &Context,
-        member_index: MemberIndex,
-        bytes: usize,
-        sessions: &mut SessionTable,
-    ) {
+    pub(super) fn take_back(&mut self, member_index: MemberIndex, bytes: usize, sessions: &mut SessionTable) {
         sessions.end_turn(member_index);
-        if bytes == 0 {
-            return;
-        }
-        let window = self.windows.entry(member_index).or_default();
-        window.release(bytes);
-        if window.has_room(cx) {
-            for number in window.waiting.drain(..) {
-                self.turns.get_mut(&number).into_iter().for_each(|turn| turn.awaits_room = false);
-                self.ready.push_back(number);
-            }
+        if bytes > 0 {
+            self.windows.of(member_index).release(bytes);
         }
     }
 
     /// Whether the values of its turns would keep a line of 64 kbit/s for a second.
     pub fn has_lent_much(&self, member_index: MemberIndex) -> bool {
-        self.windows.get(&member_index).is_some_and(|window| window.bytes >= 8 << 10)
+        self.windows.bytes(member_index) >= 8 << 10
     }
 
     fn grant(&mut self, cx: &mut Context, number: u64, table: &ObjectTable, sessions: &mut SessionTable) {

@@ -70,7 +70,7 @@ impl Turns {
         if bytes <= charged.max(cx.settings.limits.light_bytes()) {
             return;
         }
-        let window = self.windows.entry(member_index).or_default();
+        let window = self.windows.of(member_index);
         if window.has_room(cx) && bytes <= MAX_HELD_BYTES {
             window.fill(bytes - charged);
             self.get(grant.turn).bytes = bytes;
@@ -131,7 +131,7 @@ impl Turns {
                     void.extend(&turn.followers);
                 }
                 let (member_index, bytes) = (turn.member_index, turn.bytes);
-                self.take_back(cx, member_index, bytes, sessions);
+                self.take_back(member_index, bytes, sessions);
                 if next != number {
                     cx.reached(Rare::HandedOffTurnFallsWithOneBefore);
                 }

@@ -1,6 +1,6 @@
 //! Turns whose objects are hollow (`object_table/hollow.rs`).
 //!
-//! Such a turn waits until nobody is ahead of it, and then for room in its member's window of refills, in order. It keeps
+//! Such a turn waits until nobody is ahead of it, and then for room in its member's window of refills. It keeps
 //! that room until it ends, and meanwhile none of its objects is made hollow again.
 //!
 //! Invariant: a turn that has room waits for no turn that has none. So this window makes no deadlock.
@@ -49,7 +49,7 @@ impl Turns {
             if let Some(bytes) = bytes.filter(|_| !window.has_room(cx)) {
                 cx.reached(Rare::TurnWaitsForRoomToRefill);
                 turn.refill = Refill::AwaitsRoom;
-                return window.waiting.push_back((number, bytes));
+                return window.waiting.push(bytes, number);
             }
             window.fill(bytes.unwrap_or(0));
             turn.refill = Refill::HasRoom { bytes: bytes.unwrap_or(0), lacking: 0 };
@@ -86,7 +86,7 @@ impl Turns {
         let window = self.refill_windows.entry(member_index).or_default();
         window.release(bytes);
         while window.has_room(cx)
-            && let Some((number, bytes)) = window.waiting.pop_front()
+            && let Some((bytes, number)) = window.waiting.pop()
         {
             if let Some(turn) = self.turns.get_mut(&number) {
                 window.fill(bytes);

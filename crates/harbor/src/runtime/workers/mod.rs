@@ -18,7 +18,7 @@ mod start_queue;
 
 pub use assign::MAX_KEPT_THREADS;
 use harbor_core::Time;
-use harbor_core::client::{MAX_BUSY_BODIES, RunId, TxnId};
+use harbor_core::client::{MAX_BUSY_BODIES, Objects, RunId, TxnId};
 pub(super) use mailbox::{Errand, Letter, Mailbox, Report, Task};
 use rustc_hash::FxHashMap;
 use start_queue::StartQueue;
@@ -32,6 +32,9 @@ const MOST_REPLACED: usize = 256;
 const STUCK_AFTER: Duration = Duration::from_millis(40);
 /// After a run that declared its keys has paused all the same, so many more of them must not, before the poller risks another.
 const WARY_FOR: u8 = 32;
+/// A run with so many bytes of values lets others pass, one for each stretch that takes about as long to copy as a small run does.
+const HEAVY_BYTES: usize = 64 << 10;
+const BYTES_PER_PASS: usize = 4 << 10;
 
 pub(crate) type Callback = Box<dyn FnOnce() + Send>;
 pub(super) type WorkerId = usize;
@@ -56,6 +59,16 @@ pub(super) struct Demand {
     pub is_rationed: bool,
     /// It must not be held up, so it shares nothing, and goes on even if every seat is taken.
     pub has_token: bool,
+    /// So many lighter runs may start before it: see [`Demand::passes_for`].
+    pub passes: u16,
+}
+
+impl Demand {
+    /// Large values have waited for room, so their runs are the oldest. They would all go ahead of a small one that came since.
+    pub fn passes_for(objects: &Objects) -> u16 {
+        let bytes: usize = objects.iter().map(|(_, value)| value.len()).sum();
+        if bytes < HEAVY_BYTES { 0 } else { (bytes / BYTES_PER_PASS) as u16 }
+    }
 }
 
 #[derive(Default)]
@@ -64,6 +77,10 @@ pub(crate) struct WorkerPool {
     unstarted: StartQueue,
     /// The same, for rationed ones.
     rationed: BTreeMap<RunId, Demand>,
+    /// And for other heavy ones.
+    heavy: BTreeMap<RunId, Demand>,
+    /// How many light runs have started since the last heavy one.
+    passed: u16,
     /// Runs that have the priority token.
     dedicated: BTreeSet<RunId>,
     /// Runs for which there was no thread. They have given up their objects.
@@ -185,15 +202,19 @@ impl WorkerPool {
             Some(&id) => self.hand(id, run, demand.has_token),
             None if demand.has_token => _ = self.dedicated.insert(run),
             None if demand.is_rationed => _ = self.rationed.insert(run, demand),
+            None if demand.passes > 0 => _ = self.heavy.insert(run, demand),
             None => self.unstarted.insert(run, demand),
         }
     }
 
     pub(super) fn withdraw(&mut self, run: RunId) {
         if self.unstarted.remove(run) {
+            self.passed = self.passed.saturating_add(1);
             return;
         }
-        self.rationed.remove(&run);
+        if self.rationed.remove(&run).or_else(|| self.heavy.remove(&run)).is_some_and(|it| it.passes > 0) {
+            self.passed = 0;
+        }
         self.dedicated.remove(&run);
         self.set_aside.remove(&run);
     }
@@ -214,7 +235,7 @@ impl WorkerPool {
     /// Whether a run waits for a thread, or for a seat.
     pub(super) fn has_unstarted(&self) -> bool {
         let lengths = [self.unstarted.len(), self.rationed.len(), self.dedicated.len(), self.set_aside.len()];
-        lengths != [0; 4] || !self.unseated.is_empty() || !self.seated.is_empty()
+        lengths != [0; 4] || !self.heavy.is_empty() || !self.unseated.is_empty() || !self.seated.is_empty()
     }
 
     /// The poller's next job. Runs and callbacks take turns: others may wait for a run's objects, and neither
@@ -267,9 +288,13 @@ impl WorkerPool {
         std::mem::take(&mut self.calls)
     }
 
-    /// The oldest run that may start now, given a worker.
+    /// The oldest run that may start now, given a worker, and need let no other pass.
     fn next_unstarted(&self) -> Option<(RunId, Demand)> {
-        let oldest = if self.rationed.is_empty() { self.unstarted.first() } else { self.oldest_of_both() };
+        let oldest = if self.rationed.is_empty() && self.heavy.is_empty() {
+            self.unstarted.first()
+        } else {
+            self.first_of_all()
+        };
         // If shared runs have all the threads that there are, one must be left to empty.
         let may_pass = || self.set_aside.is_empty() || self.keeps_any();
         let may_start = || self.held_back_until.is_none() && self.has_seat() && may_pass();
@@ -277,10 +302,12 @@ impl WorkerPool {
     }
 
     #[inline(never)]
-    fn oldest_of_both(&self) -> Option<(RunId, Demand)> {
+    fn first_of_all(&self) -> Option<(RunId, Demand)> {
         let rationed = self.rationed.first_key_value().map(|(&run, &demand)| (run, demand));
         let rationed = rationed.filter(|_| self.rationed_on_threads() < MAX_BUSY_BODIES);
-        self.unstarted.first().into_iter().chain(rationed).min_by_key(|&(run, _)| run)
+        let heavy = self.heavy.first_key_value().map(|(&run, &demand)| (run, demand));
+        let firsts = self.unstarted.first().into_iter().chain(rationed).chain(heavy);
+        firsts.min_by_key(|&(run, demand)| (demand.passes > self.passed, run))
     }
 
     fn take_unstarted(&mut self, id: WorkerId) -> Option<RunId> {
@@ -354,5 +381,22 @@ impl Worker {
 
     fn is_free(&self) -> bool {
         !self.is_kept() && self.paused == 0 && self.ready.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn light_runs_pass_older_heavy_ones_but_not_for_ever() {
+        let mut pool = WorkerPool::default();
+        for (txn, passes) in (1..).zip([3, 3, 0, 0, 0, 0, 0]) {
+            let [may_keep, will_keep, is_rationed, has_token] = [false; 4];
+            let demand = Demand { shares: true, may_keep, will_keep, is_rationed, has_token, passes };
+            pool.start(RunId { since: Time(0), txn: TxnId(txn), run: 0 }, demand);
+        }
+        let order = std::iter::from_fn(|| pool.next_unstarted().inspect(|&(run, _)| pool.withdraw(run)));
+        assert_eq!(Vec::from_iter(order.map(|(run, _)| run.txn.0)), [3, 4, 5, 1, 6, 7, 2]);
     }
 }
