@@ -7,12 +7,16 @@
 //! A block that is not empty ends with its *seal*: a checksum of its epoch and its bytes, made before it is coded.
 
 use super::code::{fragment_len, is_replicated};
+use super::echoes::{self, Sources};
 use crate::types::messages::{CheckpointEntry, ShardUpdate, Write, keep_last};
 use crate::types::prefetch::{Burst, READ_AHEAD};
 use crate::types::{Epoch, Format, ObjectId, Value};
 
 /// The tag of a checkpoint's entry that has the epoch of the one before it. No entry belongs to epoch 0.
 const SAME_EPOCH: u64 = 1;
+
+/// A write to this, which no object is, has the block's [`echoes`].
+const ECHOES: ObjectId = ObjectId::MESSAGE;
 
 /// The blocks of a log of an earlier format have no seals.
 pub(super) const SEALED_FROM: Format = Format(30);
@@ -38,6 +42,24 @@ pub(super) fn add_writes(block: &mut Vec<u8>, writes: &[Write]) {
         writes.iter().for_each(|write| write.value.prefetch_in(&mut burst));
         burst.issue();
         writes.iter().for_each(|write| add(block, write.object, write.version << 1, &write.value));
+    }
+}
+
+/// For an empty block, and writes among which are new pieces of the feed.
+#[inline(never)]
+pub(super) fn add_writes_with_notes(block: &mut Vec<u8>, writes: &[Write]) {
+    let add_write =
+        |block: &mut Vec<u8>, write: &Write| add(block, write.object, write.version << 1, &write.value);
+    writes.iter().filter(|write| write.object.is_piece()).for_each(|piece| add_write(block, piece));
+    let (sources, mut echoes, mut others) = (Sources::new(block), Vec::new(), Vec::new());
+    for write in writes.iter().filter(|write| !write.object.is_piece()) {
+        if !sources.add_echo(&mut echoes, write) {
+            add_write(&mut others, write);
+        }
+    }
+    block.extend(others);
+    if !echoes.is_empty() {
+        add(block, ECHOES, 0, &echoes[..].into());
     }
 }
 
@@ -95,15 +117,24 @@ pub(super) fn merge(
 
 /// Adds the block's contents to those updates.
 fn split(mut block: &[u8], format: Format, by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
-    let mut epoch = Epoch(0);
+    let (mut epoch, whole) = (Epoch(0), block);
     while !block.is_empty() {
         let (object, rest) = block.split_first_chunk()?;
-        let ((tag, value), rest) = postcard::take_from_bytes::<(u64, &[u8])>(rest).ok()?;
+        let ((tag, mut value), rest) = postcard::take_from_bytes::<(u64, &[u8])>(rest).ok()?;
         block = rest;
         if tag & 1 == 1 && tag != SAME_EPOCH {
             epoch = Epoch(tag >> 1);
         }
         let object = present_id(ObjectId(u64::from_le_bytes(*object)), format);
+        if object == ECHOES {
+            while !value.is_empty() {
+                let write = echoes::take(&mut value, whole)?;
+                if let Some(update) = &mut by_shard[write.object.shard(by_shard.len())] {
+                    update.writes.push(write);
+                }
+            }
+            continue;
+        }
         let Some(update) = &mut by_shard[object.shard(by_shard.len())] else { continue };
         match (tag & 1, value.into()) {
             (0, value) => update.writes.push(Write { object, version: tag >> 1, value }),
@@ -153,6 +184,31 @@ mod tests {
             assert_eq!(by_shard[0].take().unwrap().writes.to_vec()[0].object, expected);
             assert_eq!(expected.is_internal(), format == Format::NEWEST);
         }
+    }
+
+    #[test]
+    fn a_value_that_a_piece_has_too_is_logged_once_and_read_back_whole() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let values = Vec::from_iter((0..300).map(|len| Vec::from_iter((0..len).map(|_| rng.u8(..)))));
+        let notes = Vec::from_iter(values.iter().step_by(2).flat_map(|it| [b"name", &it[..]].concat()));
+        let write = |object, value: &[u8]| Write { object, version: 7, value: value.into() };
+        let mut writes = Vec::from_iter(values.iter().map(|value| {
+            write(
+                ObjectId::from_hash(rng.u64(..)),
+                &[b"key", &value[..], &b"end"[..value.len() % 3]].concat(),
+            )
+        }));
+        writes.push(write(ObjectId::of_piece(7), &notes));
+        keep_last_writes(&mut writes);
+        let [mut twice, mut once] = [Vec::new(), Vec::new()];
+        add_writes(&mut twice, &writes);
+        add_writes_with_notes(&mut once, &writes);
+        assert!(twice.len() - once.len() > notes.len() * 3 / 4, "{} against {}", once.len(), twice.len());
+        let mut by_shard = vec![Some(ShardUpdate::default()); 4];
+        split(&once, Format::NEWEST, &mut by_shard).unwrap();
+        let found = by_shard.into_iter().flat_map(|update| update.unwrap().writes.to_vec());
+        let fields = |write: Write| (write.object, write.version, write.value);
+        assert!(found.map(fields).eq(writes.into_iter().map(fields)));
     }
 
     #[test]

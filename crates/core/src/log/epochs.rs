@@ -278,13 +278,14 @@ impl Epochs {
             self.refusal_bytes[usize::from(member_index.0)] = outcome.refusal_bytes();
             self.undurable.push_back((Cutoff::closing(self.open), member_index, outcome));
         }
+        let add_writes = if self.chunk.is_empty() { block::add_writes } else { block::add_writes_with_notes };
         if !self.chunk.is_empty() {
             let pieces = self.chunk.close(self.open, self.cell, (cx.settings.appraiser.date)());
             pieces.into_iter().for_each(|(object, piece)| self.append(object, 0, piece));
         }
         block::keep_last_writes(&mut self.writes);
         let mut block = Vec::new();
-        block::add_writes(&mut block, &self.writes);
+        add_writes(&mut block, &self.writes);
         // The log writer codes it before this poll ends, so its fragments share their packets with `Closed`.
         cx.send_now(cx.me, LogMessage::OwnBlock(block.into()));
         let mut by_cell = vec![Writes::default(); self.view.cells.len()];

@@ -18,6 +18,7 @@ mod census;
 mod chunks;
 mod code;
 mod coverage;
+mod echoes;
 mod epochs;
 mod fanout;
 mod feed;

@@ -84,13 +84,13 @@ pub(super) fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Res
     serializer.serialize_bytes(bytes)
 }
 
-fn common_start(one: &[u8], other: &[u8]) -> usize {
+pub(crate) fn common_start(one: &[u8], other: &[u8]) -> usize {
     let blocks = std::iter::zip(one.as_chunks::<32>().0, other.as_chunks::<32>().0);
     let same = 32 * blocks.take_while(|(a, b)| a == b).count();
     same + std::iter::zip(&one[same..], &other[same..]).take_while(|(a, b)| a == b).count()
 }
 
-fn common_end(one: &[u8], other: &[u8]) -> usize {
+pub(crate) fn common_end(one: &[u8], other: &[u8]) -> usize {
     let blocks = one.as_rchunks::<32>().1.iter().rev().zip(other.as_rchunks::<32>().1.iter().rev());
     let same = 32 * blocks.take_while(|(a, b)| a == b).count();
     let bytes = one.iter().rev().zip(other.iter().rev()).skip(same);
