@@ -218,6 +218,11 @@ impl Internal<'_> {
             Err(_) => None,
         }
     }
+
+    /// Whether the restore that it has just found unfinished lets clients use the keys outside its prefix.
+    pub(crate) fn serves_beside_restore(self) -> bool {
+        self.0.node().restore_check.has_seen_wall.load(std::sync::atomic::Ordering::Relaxed)
+    }
 }
 
 /// For the Redis layer, and its tests.

@@ -68,7 +68,7 @@ pub enum NoteSubject<'a> {
     Name(#[serde(serialize_with = "as_bytes")] &'a [u8]),
     /// For every reader.
     Everything,
-    /// For every reader too: anything may have changed, and nothing says how.
+    /// Any name that begins with the note's body may have changed, and nothing says how.
     Unknown,
     /// All the record's writes, each as a [patch](super::patch). Only the first note counts as such, since the hub puts its own there.
     Patches,
@@ -309,10 +309,13 @@ impl Notes {
                 _ => Value::ABSENT,
             };
         }
-        let concerns = |(subject, _): &(NoteSubject, &[u8])| match (subject, topic) {
+        let concerns = |(subject, body): &(NoteSubject, &[u8])| match (subject, topic) {
             (NoteSubject::Name(name), FeedTopic::Names(prefix))
             | (NoteSubject::Channel(name), FeedTopic::Channels(prefix)) => name.starts_with(prefix),
-            (NoteSubject::Everything | NoteSubject::Unknown, FeedTopic::Names(_)) => true,
+            (NoteSubject::Everything, FeedTopic::Names(_)) => true,
+            (NoteSubject::Unknown, FeedTopic::Names(prefix)) => {
+                body.starts_with(prefix) || prefix.starts_with(body)
+            }
             _ => false,
         };
         if Notes::read(notes).all(|note| concerns(&note)) {

@@ -93,7 +93,8 @@ pub(super) fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
     let _held = harbor.node().restore_check.held.clone();
     Marker::transaction(harbor, Mode::Write).withdraw_with(cancel).run(|tx| match read_marker(tx)? {
         Some(_) => Err(Error::Restoring),
-        None => Marker { backup: 0, salt: tx.random(), phase: Phase::ClosingToFlush, time: 0 }.write(tx),
+        None => Marker { backup: 0, salt: tx.random(), phase: Phase::ClosingToFlush, time: 0, wall: None }
+            .write(tx),
     })
 }
 

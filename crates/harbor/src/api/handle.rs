@@ -233,7 +233,8 @@ impl Harbor {
             return Ok(());
         }
         let (answer, answered) = std::sync::mpsc::sync_channel(1);
-        self.transaction().submit(|_| Ok(()), move |verdict, _| _ = answer.send(verdict));
+        let look = |tx: &mut crate::Tx| tx.walled.as_ref().map_or(Ok(()), |_| Err(crate::Error::Restoring));
+        self.transaction().submit(look, move |verdict, _| _ = answer.send(verdict));
         answered.recv_timeout(timeout).unwrap_or(Err(Failure::Unavailable.into()))
     }
 

@@ -5,6 +5,9 @@
 //! until one has found none and committed. A restore writes nothing until there is such a view, so a node that has
 //! not heard of it can commit nothing and read nothing. A run that is under way then, and has not read the marker, starts
 //! over at its next pause. No run of that time makes a further record.
+//!
+//! The marker of a restore of one prefix has a [`Wall`](crate::encoding::marker::Wall). A body then runs, and fails only if it
+//! has asked for a key within that.
 
 use crate::body::Tx;
 use crate::body::alert::Alert;
@@ -13,7 +16,7 @@ use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
 use harbor_core::client::Mode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 pub(crate) use crate::encoding::marker::MARKER;
 
@@ -27,11 +30,18 @@ pub(crate) struct RestoreCheck {
     passed: AtomicU64,
     /// Each transaction that waits for a flush has a clone.
     pub held: Arc<()>,
+    /// Whether the marker had a wall, when a transaction last read it. Only for reports of health.
+    pub has_seen_wall: AtomicBool,
 }
 
 impl RestoreCheck {
     pub fn new(required: Arc<AtomicU64>) -> RestoreCheck {
-        RestoreCheck { required, passed: AtomicU64::new(0), held: Arc::default() }
+        RestoreCheck {
+            required,
+            passed: AtomicU64::new(0),
+            held: Arc::default(),
+            has_seen_wall: false.into(),
+        }
     }
 
     /// It is raised when the next check is required.
@@ -64,9 +74,10 @@ pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<Marker>> {
     }
 }
 
-/// Returns the marker of a flush that has committed. One that is about to holds the transaction up: its body has not asked to wait.
+/// Returns a marker that has a wall, or that of a flush that has committed. One that is about to holds the transaction up: its body has not asked to wait.
 pub(super) fn read_marker_for_client(tx: &mut Tx) -> Result<Option<Marker>> {
     match read_any_marker(tx)? {
+        Some(marker @ Marker { wall: Some(_), .. }) => Ok(Some(marker)),
         Some(marker) if !marker.is_flush() => Err(Error::Restoring),
         Some(marker) if !marker.is_deleting() => Err(tx.hold_up()),
         marker => Ok(marker),

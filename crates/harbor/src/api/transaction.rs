@@ -7,8 +7,10 @@ use super::restore_check::{MARKER, read_marker_for_client};
 use super::sighting::with_sighting;
 use crate::body::Losses;
 use crate::body::alert::Alert;
+use crate::body::walled::Walled;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
+use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
 use crate::os::Mutex;
 use crate::runtime::{Cancel, Input, Outcome, Submission};
@@ -299,8 +301,8 @@ impl<'a> Transaction<'a> {
         let alert = (!self.is_exempt).then(|| check.alert());
         let on_pass = (!self.is_exempt && !check.has_passed()).then(|| check.begin());
         let reads_marker = on_pass.is_some();
-        let met_flush = reads_marker.then(Arc::<AtomicBool>::default);
-        let on_pass = on_pass.zip(met_flush.clone());
+        let met_marker = reads_marker.then(Arc::<AtomicBool>::default);
+        let on_pass = on_pass.zip(met_marker.clone());
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
@@ -349,7 +351,13 @@ impl<'a> Transaction<'a> {
                         Ok(_) => *held.lock() = None,
                         Err(_) => {}
                     }
-                    met_flush.iter().for_each(|met| _ = met.fetch_or(matches!(marker, Ok(Some(_))), Relaxed));
+                    met_marker
+                        .iter()
+                        .for_each(|met| _ = met.fetch_or(matches!(marker, Ok(Some(_))), Relaxed));
+                    if matches!(marker, Ok(Some(_)) | Err(Error::Restoring)) {
+                        node.upgrade()
+                            .inspect(|it| it.restore_check.has_seen_wall.store(marker.is_ok(), Relaxed));
+                    }
                     marker
                 };
                 tx.at_one_moment(&losses, |tx| {
@@ -357,7 +365,9 @@ impl<'a> Transaction<'a> {
                     let is_alerted = || alert.as_ref().is_some_and(Alert::is_raised);
                     let late = usize::from(!reads_marker && is_alerted());
                     if reads_marker || late > 0 {
-                        tx.flush = check_marker(tx)?;
+                        let marker = check_marker(tx)?;
+                        tx.flush = marker.filter(Marker::is_flush);
+                        tx.walled = marker.and_then(|it| it.wall).map(Walled::new);
                     }
                     (tx.most_keys, tx.may_read_more_keys) = (most_objects + late, may_read_more_keys);
                     tx.body_type = std::any::Any::type_id(&body);
@@ -366,9 +376,10 @@ impl<'a> Transaction<'a> {
                     let result = tx.with_patience(waits_until, hidden + late, &body);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
-                    if is_alerted() && check_marker(tx)? != tx.flush {
+                    if is_alerted() && !check_marker(tx).map(|marker| tx.has_heeded(marker))? {
                         return tx.start_over();
                     }
+                    tx.check_wall()?;
                     let value = result?;
                     tx.check_written_bytes()?;
                     if let Some(splits) = tx.later_splits.take().filter(|splits| !splits.is_empty()) {
@@ -378,7 +389,7 @@ impl<'a> Transaction<'a> {
                 })
             }),
             done: Box::new(move |outcome: Outcome, trace| {
-                let on_pass = on_pass.filter(|(_, met_flush)| outcome.is_ok() && !met_flush.load(Relaxed));
+                let on_pass = on_pass.filter(|(_, met_marker)| outcome.is_ok() && !met_marker.load(Relaxed));
                 on_pass.into_iter().for_each(|(pass, _)| pass());
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),

@@ -2,7 +2,7 @@
 //!
 //! A restore is far too large for one transaction. So it first writes a hidden key, the [`Marker`], and removes it
 //! last. The marker is as durable as the data, and while it is there
-//! [no node lets a client in](crate::api::restore_check). Every step checks it, in the same transaction.
+//! [no node lets a client in](crate::api::restore_check), or none within its [`Wall`]. Every step checks it, in the same transaction.
 //!
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 //! Full disks refuse its data, but not its end.
@@ -24,7 +24,7 @@ use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::REDIS_SCRIPTS;
-use crate::encoding::marker::{Marker, Phase};
+use crate::encoding::marker::{Marker, Phase, Wall};
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
 use harbor_core::client::{Failure, Mode};
@@ -100,7 +100,7 @@ pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
         marker.end_loading(tx)?;
         let aborting = match marker.phase {
             Phase::Closing | Phase::ClosingToClear => tx.write(MARKER, None).map(|()| None),
-            _ => Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some),
+            _ => Marker { phase: Phase::Aborting, wall: None, ..marker }.write(tx).map(Some),
         };
         Ok((true, aborting?))
     });
@@ -134,7 +134,7 @@ pub(crate) fn withheld(entry: &Entry) -> Entry {
 }
 
 impl Attempt {
-    /// Shuts all clients out. An unfinished attempt at the same backup goes on, unless only one of the two deletes keys.
+    /// Shuts clients out, of all keys or of the prefix. An unfinished attempt at the same backup goes on, unless only one of the two deletes keys.
     ///
     /// A backup of one prefix takes the place of no other, whose keys it would leave half written.
     pub fn begin(
@@ -144,10 +144,10 @@ impl Attempt {
         order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
         refuse_in_guest(harbor)?;
-        let is_partial = prefix.is_some();
+        let wall = prefix.map(Wall::around);
         let claim = move |tx: &mut Tx| match read_marker(tx)? {
-            Some(other) if is_partial && other.backup != backup => Ok(Err(Obstacle::AnotherRestore)),
-            _ => claim(tx, backup, mode, order),
+            Some(other) if wall.is_some() && other.backup != backup => Ok(Err(Obstacle::AnotherRestore)),
+            _ => claim(tx, (backup, wall), mode, order),
         };
         let salt = match Marker::transaction(harbor, Mode::Write).bringing_data().run(claim)? {
             Ok(salt) => salt,
@@ -172,7 +172,7 @@ impl Attempt {
             Phase::Clearing => match prefix {
                 None => clear(harbor, marker)?,
                 // Only an attempt that has taken another's place can meet orphans.
-                Some(prefix) if closing.is_some() => clear_prefix(harbor, marker, prefix)?,
+                Some(prefix) if marker.wall.is_some() => clear_prefix(harbor, marker, prefix)?,
                 Some(prefix) => {
                     clear_prefix(harbor, marker, prefix).and_then(|()| delete_orphans(harbor, marker))?
                 }
@@ -292,7 +292,12 @@ impl Attempt {
 }
 
 /// Writes the marker of a new attempt, unless the unfinished one is to go on. Returns the salt of either.
-fn claim(tx: &mut Tx, backup: u64, mode: RestoreMode, order: RestoreOrder) -> Result<Result<u64, Obstacle>> {
+fn claim(
+    tx: &mut Tx,
+    (backup, wall): (u64, Option<Wall>),
+    mode: RestoreMode,
+    order: RestoreOrder,
+) -> Result<Result<u64, Obstacle>> {
     let (found, is_exact) = (read_marker(tx)?, mode == RestoreMode::Exact);
     let clears = |marker: Marker| matches!(marker.phase, Phase::ClosingToClear | Phase::Clearing);
     match found.filter(|_| mode == RestoreMode::IntoEmpty) {
@@ -304,7 +309,10 @@ fn claim(tx: &mut Tx, backup: u64, mode: RestoreMode, order: RestoreOrder) -> Re
     // A marker that is loading does not say whether the cluster was cleared first. So an exact restore begins anew,
     // unless its own order wrote that marker, and this is a copy of that order.
     let goes_on = |it: Marker| {
-        it.backup == backup && it.phase != Phase::Aborting && (clears(it) == is_exact || !is_new)
+        it.backup == backup
+            && it.wall.is_none_or(|its| Some(its) == wall)
+            && it.phase != Phase::Aborting
+            && (clears(it) == is_exact || !is_new)
     };
     let (closing, replacing) =
         if is_exact { (Phase::ClosingToClear, Phase::Clearing) } else { (Phase::Closing, Phase::Replacing) };
@@ -315,7 +323,8 @@ fn claim(tx: &mut Tx, backup: u64, mode: RestoreMode, order: RestoreOrder) -> Re
         Some(other) if matches!(other.phase, Phase::Closing | Phase::ClosingToClear) => closing,
         Some(other) => other.end_loading(tx).map(|()| replacing)?,
     };
-    Marker { backup, salt: tx.random().max(1), phase, time: 0 }.write(tx).map(|marker| Ok(marker.salt))
+    let wall = wall.filter(|_| phase == closing);
+    Marker { backup, salt: tx.random().max(1), phase, time: 0, wall }.write(tx).map(|marker| Ok(marker.salt))
 }
 
 /// Only the backup counts. How much of the present data it would replace is not known until it has.

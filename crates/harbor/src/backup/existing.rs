@@ -16,7 +16,7 @@ use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 
 const PAGE: usize = 4000;
-/// The homes send only the keys that have the prefix, and clients are shut out until they have looked at all.
+/// The homes send only the keys that have the prefix, and its clients are shut out until they have looked at all.
 const PREFIX_PAGE: usize = 64_000;
 
 /// What a restore does if the cluster is not empty.
@@ -148,7 +148,7 @@ mod tests {
         node.atomically(|tx| (0..SHIPS).try_for_each(|n| Queue::<u32>::new("ships").push_back(tx, &n)))
             .unwrap();
         pay(&node);
-        let marker = Marker { backup, salt: 9, phase, time: 0 };
+        let marker = Marker { backup, salt: 9, phase, time: 0, wall: None };
         Marker::transaction(&node, Mode::Write).run(move |tx| marker.write(tx)).unwrap();
         announce(&node).unwrap();
         if phase == Phase::Clearing {

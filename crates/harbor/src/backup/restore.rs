@@ -216,3 +216,56 @@ impl<'a> Restore<'a> {
 fn refusal(obstacle: Obstacle) -> Error {
     Error::Backup(obstacle.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Queue, Tx};
+
+    #[test]
+    fn the_restore_of_one_prefix_shuts_out_only_those_who_ask_for_its_keys() {
+        let dir = tempfile::tempdir().unwrap();
+        let (node, file) = (Harbor::open(dir.path().join("node")).unwrap(), dir.path().join("backup"));
+        let set = |key: &'static str, value: &'static str| node.atomically(move |tx| tx.set_raw(key, value));
+        let get = |key: &'static str| node.atomically(move |tx| Ok(tx.get_raw(key)?.map(|it| it.to_vec())));
+        let push = |key: &'static str| {
+            node.atomically(move |tx| (0..5000).try_for_each(|n| Queue::<u32>::new(key).push_back(tx, &n)))
+        };
+        let is_refused = |outcome: Result<()>| matches!(outcome, Err(Error::Restoring));
+        node.admin().watch("").unwrap();
+        set("yard:1", "old").and(push("yard:queue")).and(node.admin().save_backup(&file)).unwrap();
+        set("yard:1", "bad").and(set("yard:2", "bad")).unwrap();
+        let start = node.feed_position().unwrap();
+        let excerpt = Excerpt::of_file(&file).unwrap().only("yard:").unwrap();
+        let begin = || {
+            let restore = Restore::new(&node, excerpt.contents().id);
+            restore
+                .begin_within(excerpt.prefix(), RestoreMode::Exact)
+                .and(restore.load(excerpt.path()))
+                .unwrap();
+            restore
+        };
+
+        let restore = begin();
+        set("gate:1", "open").and(push("gate:queue")).unwrap();
+        assert!(is_refused(set("yard:1", "new")) && is_refused(get("yard:3").map(drop)));
+        let catches = |tx: &mut Tx| tx.set_raw("gate:1", "shut").map(|()| _ = tx.get_raw("yard:1"));
+        assert!(is_refused(node.atomically(catches)));
+        assert!(is_refused(node.scan(0, 1).map(drop)) && is_refused(push("yard:queue")));
+        restore.finish().unwrap();
+        let found = ["yard:1", "yard:2", "gate:1"].map(|key| get(key).unwrap());
+        assert_eq!(found, [Some(b"old".into()), None, Some(b"open".into())]);
+        for queue in ["yard:queue", "gate:queue"] {
+            assert_eq!(node.atomically(move |tx| Queue::<u32>::new(queue).len(tx)).unwrap(), 5000);
+        }
+        set("gate:2", "open").unwrap();
+        assert_eq!(node.changes("gate:", start).take(3).map(Result::unwrap).count(), 3);
+        assert!(node.changes("yard:", start).next().unwrap().is_err());
+
+        // One that takes another's place must look for the parts that that has left.
+        drop(begin());
+        let restore = begin();
+        assert!(is_refused(set("gate:1", "shut")));
+        restore.finish().and(set("gate:1", "shut")).unwrap();
+    }
+}

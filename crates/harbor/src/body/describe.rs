@@ -7,7 +7,7 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::database::Database;
 use crate::encoding::envelope::{Envelope, unix_millis};
 use crate::encoding::keys::{self, Key};
-use crate::encoding::marker::{MARKER, Marker, Phase};
+use crate::encoding::marker::{MARKER, Marker, Phase, Wall};
 use crate::encoding::notes::{CLEARED, KeyNote};
 use crate::tree::{HeldParts, PartId, id_of};
 use harbor_core::client::Objects;
@@ -32,10 +32,9 @@ pub(crate) fn describe(watched: &Prefixes, held: &Objects, writes: &[(ObjectId, 
     let markers = entries
         .iter()
         .find(|(key, _)| *key == MARKER)
-        .map_or([None; 2], |(_, sides)| sides.each_ref().map(|side| Marker::decode(&side.as_ref()?.1)));
-    if describe_marker(markers, notes) {
-        return;
-    }
+        .map(|(_, sides)| sides.each_ref().map(|side| Marker::decode(&side.as_ref()?.1)));
+    let wall = markers.and_then(|markers| describe_marker(markers, notes));
+    let is_told = |key: Key| !key.hidden && wall.is_none_or(|wall| !wall.encloses(key));
     let parts = LazyCell::new(|| {
         let mut parts = HeldParts::default();
         for (key, [old, new]) in buckets.flat_map(|it| entries_of(it, |key| PartId::of(key).is_some())) {
@@ -45,8 +44,9 @@ pub(crate) fn describe(watched: &Prefixes, held: &Objects, writes: &[(ObjectId, 
         parts
     });
     let mut body = Vec::new();
-    for (key, sides) in entries.into_iter().filter(|(key, _)| !key.hidden) {
-        let is_flushed = |envelope| markers[0].is_some_and(|marker| marker.has_deleted(key, envelope));
+    for (key, sides) in entries.into_iter().filter(|(key, _)| is_told(*key)) {
+        let is_flushed =
+            |envelope| matches!(&markers, Some([Some(marker), _]) if marker.has_deleted(key, envelope));
         let [old, new] =
             sides.map(|it| it.filter(|&(envelope, _)| envelope.has_value() && !is_flushed(envelope)));
         describe_key(
@@ -77,19 +77,21 @@ fn entries_of<'a>(buckets: [&'a Value; 2], matters: impl Fn(Key) -> bool) -> Sma
     found
 }
 
-/// A flush and a restore are each many transactions, and one note. Returns whether this transaction is of a restore.
-fn describe_marker(markers: [Option<Marker>; 2], notes: &mut Notes) -> bool {
+/// A flush and a restore are each many transactions, and one note. Returns the keys that this transaction may be restoring.
+fn describe_marker(markers: [Option<Marker>; 2], notes: &mut Notes) -> Option<Wall> {
     let clears = markers.map(|it| it.is_some_and(|marker| marker.phase.dooms(Key::plain(""))));
-    let has_begun = |marker: Marker| !matches!(marker.phase, Phase::Closing | Phase::ClosingToClear);
-    let restores = markers.map(|it| it.is_some_and(|marker| !marker.is_flush() && has_begun(marker)));
+    let has_begun = |marker: &Marker| !matches!(marker.phase, Phase::Closing | Phase::ClosingToClear);
+    let all = Wall::around(&[]);
+    let restores =
+        markers.map(|it| Some(it.filter(|it| !it.is_flush() && has_begun(it))?.wall.unwrap_or(all)));
     if clears == [false, true] {
         notes.add(NoteSubject::Everything, CLEARED);
     }
     // At its end too, for a reader that began in its midst.
     if restores[0] != restores[1] {
-        notes.add(NoteSubject::Unknown, &[]);
+        restores.iter().flatten().for_each(|wall| notes.add(NoteSubject::Unknown, wall.prefix()));
     }
-    restores.contains(&true)
+    restores[1].or(restores[0])
 }
 
 /// Gives the notes that make `new` of `old`.

@@ -23,6 +23,7 @@ mod tx;
 mod values;
 mod verdicts;
 mod waiting;
+pub(crate) mod walled;
 
 pub(crate) use expiry::Losses;
 pub use object::Object;

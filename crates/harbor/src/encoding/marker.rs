@@ -16,6 +16,33 @@ pub(crate) struct Marker {
     pub phase: Phase,
     /// In Unix milliseconds. For this attempt an expiry before this has passed, whatever a node's clock says.
     pub time: i64,
+    /// For a restore of one prefix. It goes before any search for orphans, beside which nobody may write.
+    pub wall: Option<Wall>,
+}
+
+/// A prefix of database 0, outside which clients are served during a restore. A longer one is cut, and so shuts more out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Wall {
+    bytes: [u8; Wall::LONGEST],
+    len: u8,
+}
+
+impl Wall {
+    const LONGEST: usize = 64;
+
+    pub fn around(prefix: &[u8]) -> Wall {
+        let (mut bytes, len) = ([0; Wall::LONGEST], prefix.len().min(Wall::LONGEST));
+        bytes[..len].copy_from_slice(&prefix[..len]);
+        Wall { bytes, len: len as u8 }
+    }
+
+    pub fn prefix(&self) -> &[u8] {
+        &self.bytes[..self.len.into()]
+    }
+
+    pub fn encloses(&self, key: Key) -> bool {
+        key.is_in(Database::SHARED) && key.name.starts_with(self.prefix())
+    }
 }
 
 /// An attempt never returns to a phase that it has left.
@@ -105,6 +132,10 @@ impl Marker {
         let (salt, rest) = rest.split_first_chunk()?;
         // A marker from before format 30 has no time.
         let (rest, time) = rest.split_last_chunk().unwrap_or((rest, &[0; 8]));
+        let (rest, wall) = match rest {
+            [22, phase, prefix @ ..] => (std::slice::from_ref(phase), Some(Wall::around(prefix))),
+            _ => (rest, None),
+        };
         let phase = match rest {
             [0] => Phase::Closing,
             [1] => Phase::Replacing,
@@ -123,6 +154,7 @@ impl Marker {
             salt: u64::from_le_bytes(*salt),
             phase,
             time: i64::from_le_bytes(*time),
+            wall,
         })
     }
 
@@ -139,6 +171,7 @@ impl Marker {
             Phase::Clearing => &[21],
             Phase::FlushingDatabase(database) => &[7, database.number()],
         };
-        [&self.backup.to_le_bytes()[..], &self.salt.to_le_bytes(), phase, &self.time.to_le_bytes()].concat()
+        let phase = self.wall.map_or(phase.into(), |wall| [&[22], phase, wall.prefix()].concat());
+        [&self.backup.to_le_bytes()[..], &self.salt.to_le_bytes(), &phase, &self.time.to_le_bytes()].concat()
     }
 }

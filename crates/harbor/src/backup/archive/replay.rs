@@ -37,7 +37,7 @@ impl<'a> Plan<'a> {
     pub fn new(start: Milestone, chain: &'a Chain, point: RestorePoint) -> Result<Plan<'a>> {
         let hasher = Hasher::with_keys(chain[0].1.id_keys);
         let (marker, mut needs_old_value) = (hasher.id(MARKER), FxHashMap::default());
-        let (mut reached, mut is_served) = (start, true);
+        let (mut reached, mut markers_bucket) = (start, Vec::new());
         let flow = each_commit(chain, start.position, |commit| {
             let state = Milestone { position: commit.position, unix_millis: commit.date };
             if point.is_passed_at(state) {
@@ -47,10 +47,10 @@ impl<'a> Plan<'a> {
                 let patch = patch?;
                 needs_old_value.entry(patch.object).or_insert(patch.needs_old_value());
                 if patch.object == marker {
-                    is_served = serves_clients(&patch.apply(&[]).ok_or_else(|| misfit(commit))?);
+                    markers_bucket = patch.apply(&markers_bucket).ok_or_else(|| misfit(commit))?;
                 }
             }
-            reached = if is_served { state } else { reached };
+            reached = if serves_clients(&markers_bucket) { state } else { reached };
             Ok(Continue(()))
         });
         let has_passed_point = flow?.is_break();

@@ -41,7 +41,8 @@ fn a_restore_that_has_only_shut_clients_out_leaves_a_whole_state() {
     for phase in [Phase::Closing, Phase::Replacing, Phase::Loading, Phase::Aborting] {
         let dir = tempfile::tempdir().unwrap();
         let node = crate::Harbor::open(dir.path()).unwrap();
-        node.atomically(move |tx| Marker { backup: 1, salt: 1, phase, time: 0 }.write(tx)).unwrap();
+        node.atomically(move |tx| Marker { backup: 1, salt: 1, phase, time: 0, wall: None }.write(tx))
+            .unwrap();
         let config = node.config().clone();
         node.shutdown().unwrap();
         assert_eq!(salvage(&config, [dir.path()]).unwrap().is_complete(), phase == Phase::Closing);
@@ -51,7 +52,7 @@ fn a_restore_that_has_only_shut_clients_out_leaves_a_whole_state() {
 /// The marker of a flush, as of epoch 5, and these entries, each as of its own.
 fn left_by_a_flush(entries: &[(Key, Kind, &[u8], u64)], has_gaps: bool) -> Vec<Vec<u8>> {
     let hasher = Hasher::new(&Config::new(Vec::new()).secret);
-    let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0 }.encode();
+    let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0, wall: None }.encode();
     let all = entries.iter().copied().chain([(MARKER, Kind::String, &marker[..], 5)]);
     let objects = all.map(|(key, kind, value, epoch)| {
         let bucket = hasher.replace(&[], key, Some((Envelope::of(kind), value))).unwrap();
@@ -71,7 +72,7 @@ fn a_flush_whose_end_is_lost_costs_no_key_from_beyond_the_gap() {
 #[test]
 fn a_flush_costs_no_key_that_was_written_while_it_was_at_work() {
     let hasher = Hasher::new(&Config::new(Vec::new()).secret);
-    let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0 };
+    let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0, wall: None };
     let marked =
         |flush| Envelope { mark: Some(crate::encoding::marker::new_mark(flush, 7)), ..Envelope::default() };
     let all = [

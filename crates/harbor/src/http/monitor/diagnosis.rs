@@ -71,7 +71,11 @@ impl Diagnosis {
         let serving = poll.serves(nodes);
         let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
-        let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
+        let shuts_out = poll
+            .reports
+            .values()
+            .any(|it| it.restore_is_unfinished == Some(true) && !it.serves_beside_restore);
+        let in_doubt = !shuts_out && hinges_on_hung_disks(poll, nodes, &counts);
         let (recoding, copying) = (is_recoding(poll, nodes), cold_standbys(poll, nodes).filter(|_| serving));
         let (disks, stores) = (Disks::of(poll, nodes, serving), Stores::of(poll, config, nodes));
 
@@ -93,7 +97,7 @@ impl Diagnosis {
         problems.extend(fragile_site(nodes, can_lose));
 
         let (health, summary) = match serving {
-            true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
+            true if shuts_out => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
             true => {
                 let (health, summary) = counts.describe_service(can_lose, copying.is_some());
                 (health, stores.margin(can_lose).into_iter().fold(summary, |first, next| first + " " + &next))

@@ -19,6 +19,9 @@ pub struct NodeReport {
     pub status: crate::internal::Status,
     /// Whether the cluster holds only part of a backup. `None` until the node knows.
     pub restore_is_unfinished: Option<bool>,
+    /// Whether that is of one prefix, and lets clients use other keys.
+    #[serde(default)]
+    pub serves_beside_restore: bool,
     /// Why the node and a peer last refused each other, if they have.
     pub refusal: Option<String>,
     /// As many as were asked for, the latest first.
@@ -49,6 +52,7 @@ impl NodeReport {
             newest_format: Format::NEWEST,
             status: harbor.internal().status(),
             restore_is_unfinished,
+            serves_beside_restore: harbor.internal().serves_beside_restore(),
             is_guest: harbor.node().guest.is_some(),
             knows_of_bad_objects: harbor.knows_of_bad_objects(),
             store: harbor.config().node(harbor.id()).ok().and_then(|node| node.store.clone()),

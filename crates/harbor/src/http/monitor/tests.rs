@@ -88,6 +88,7 @@ fn diagnose_after(nodes: &[Node], is_led: bool, adjust: impl Fn(&mut Status)) ->
             newest_format: Format::NEWEST,
             status,
             restore_is_unfinished: None,
+            serves_beside_restore: false,
             refusal: None,
             seconds: Vec::new(),
             slowest_lately: None,

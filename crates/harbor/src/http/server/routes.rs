@@ -74,7 +74,10 @@ impl Endpoint {
         ensure!(!status.views.awaits_standbys, "a standby is still copying a home's data");
         ensure!(!status.views.retiring, "stopping");
         let unfinished = with_node(&self.harbor, |harbor| harbor.internal().restore_is_unfinished()).await?;
-        ensure!(!unfinished.context("starting")?, "a restore has not ended");
+        ensure!(
+            !unfinished.context("starting")? || self.harbor.internal().serves_beside_restore(),
+            "a restore has not ended"
+        );
         Ok(plain(StatusCode::OK, "ready"))
     }
 
