@@ -142,13 +142,13 @@ impl<'a> Admin<'a> {
     /// Takes a [backup](crate::backup) of the running cluster. `file` is replaced only by one that is complete, on
     /// the disk, and has been read back.
     pub fn save_backup(self, file: impl AsRef<Path>) -> Result<Contents> {
-        save::save(self.0, file.as_ref())
+        save::save(self.0, file.as_ref(), |_| {})
     }
 
     /// Keeps an [`Archive`](crate::backup::Archive) in `dir`, with every state that the cluster has from now on. It blocks until
     /// `tell` returns false, or this node stops. A later call goes on with no gap, if the feed still has the changes since.
     ///
-    /// From the first call the cluster logs each write twice, until [`Admin::stop_following`]. A guest cannot do this.
+    /// From the first call the cluster keeps a patch of each write, until [`Admin::stop_following`]. A guest cannot do this.
     ///
     /// ```
     /// use harbor::backup::{Archive, Excerpt, Following, FollowingNews, RestoreMode, RestorePoint};
@@ -203,7 +203,7 @@ impl<'a> Admin<'a> {
         restore::restore_file(self.0, file.as_ref(), mode)
     }
 
-    /// The same for a moment in an archive, or for one prefix. All clients are refused meanwhile, even those of other keys.
+    /// The same for a moment in an archive, or for one prefix. Transactions that keep to other keys than the prefix's go on meanwhile.
     pub fn restore_excerpt(self, excerpt: &Excerpt, mode: RestoreMode) -> Result<Restored> {
         restore::restore_excerpt(self.0, excerpt, mode)
     }
@@ -212,7 +212,7 @@ impl<'a> Admin<'a> {
     /// fails instead, the last bytes say why, and a reader gets
     /// [`Error::BackupInterrupted`](crate::Error::BackupInterrupted).
     pub fn write_backup(self, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
-        save::write(self.0, sink)
+        save::write(self.0, harbor_core::ObjectId(0), sink)
     }
 
     /// The entries of a backup: a [snapshot](Harbor::snapshot) that includes Harbor's own hidden keys.

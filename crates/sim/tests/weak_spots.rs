@@ -4,8 +4,6 @@ use harbor_core::NodeId;
 use harbor_core::client::Failure;
 use harbor_core::line::Rights;
 use harbor_core::quorum::{largest_minority, may_keep_code, write_quorum};
-use harbor_core::scan::Scan;
-use harbor_core::views::Command;
 use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
@@ -34,24 +32,6 @@ fn an_epoch_that_keeps_its_code_outlasts_all_that_an_even_cluster_may_start_with
     let (lost, missing) = (largest_minority(new), 1);
     let is_readable = !may_keep_code(old, 0, new, 0) || write_quorum(old, k) - lost - missing >= k;
     assert!(is_readable, "too few fragments are left");
-}
-
-#[test]
-fn the_snapshot_of_a_backup_outlasts_a_change_of_view_with_no_fault() {
-    let mut story = Story::new(3);
-    let (_, member) = story.hub_and_member();
-    (0..10).for_each(|number| _ = story.commit(member, txn().set(&format!("crate {number}"), 1)));
-    let page = |story: &mut Story, scan| {
-        let scan = story.scan(member, scan, 1);
-        story.run_for(ms(1000));
-        story.take_page(member, scan).expect("it is answered")
-    };
-    let cursor = page(&mut story, Scan::Snapshot).unwrap().cursor.unwrap();
-    let newcomer = story.start_newcomer(0, 0);
-    story.command(member, Command::Add(vec![newcomer]));
-    story.run_until("it has joined", |story| story.view().members.len() == 4 && story.serves_newest(member));
-    let next = page(&mut story, Scan::SnapshotFrom { cursor });
-    expect_failure(886, "it is lost", || _ = next.expect("it is lost"));
 }
 
 #[test]

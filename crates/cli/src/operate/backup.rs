@@ -89,7 +89,7 @@ pub fn save(args: BackupArgs) -> Result<()> {
             bar.reset();
         }
     };
-    let saved = cluster.block_on(backup::save(cluster.client(), file, show));
+    let saved = backup::save(cluster.client(), file, show);
     let contents = saved.context("no backup was taken, and nothing was replaced")?;
     println!("Saved {} to {}.", describe(contents), file.display());
     Ok(())

@@ -54,15 +54,16 @@ pub fn order(args: FeedArgs) -> Result<()> {
         unwatch: prefixes(&args.unwatch),
         keep_ms: args.keep_s.map(|seconds| u64::from(seconds) * 1000),
         keep_bytes: args.keep_mb.map(|mib| u64::from(mib) << 20),
-        keeps_patches: None,
+        ..FeedOrder::default()
     };
     show(describe(&cluster.block_on(feed::order(cluster.client(), &order))?))
 }
 
-fn describe(Policy { prefixes, keep_ms, keep_bytes, keeps_patches }: &Policy) -> String {
+fn describe(policy @ Policy { prefixes, keep_ms, keep_bytes, .. }: &Policy) -> String {
     let prefixes = prefixes.iter().map(|prefix| format!("\"{}\"", words::key(prefix)));
     let prefixes =
-        Vec::from_iter(prefixes.chain(keeps_patches.then(|| "all writes for a backup".into()))).join(", ");
+        Vec::from_iter(prefixes.chain(policy.has_patches().then(|| "all writes for a backup".into())))
+            .join(", ");
     if prefixes.is_empty() {
         return "The feed watches nothing. `harbor feed --watch PREFIX` begins.".into();
     }

@@ -124,7 +124,7 @@ impl Epochs {
     /// What a record takes in an epoch.
     pub fn bytes_of(&self, writes: &[(ObjectId, Value)], notes: &[u8]) -> usize {
         let written = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
-        notes.len() + (written << u8::from(self.view.feed.policy.keeps_patches))
+        notes.len() + (written << u8::from(self.view.feed.policy.has_patches()))
     }
 
     /// Whether a record of so many bytes goes only in an own epoch.

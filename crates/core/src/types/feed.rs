@@ -25,6 +25,8 @@ pub struct FeedPolicy {
     pub keep_bytes: u64,
     /// Whether every write is kept as it is stored, for a backup that follows the feed.
     pub keeps_patches: bool,
+    /// The backups that need the same until they end, having been interrupted.
+    pub interrupted_backups: BTreeSet<u64>,
 }
 
 /// The feed as one view has it. A change of the policy takes a view, so each prefix has an exact start.
@@ -163,6 +165,10 @@ pub(crate) fn with_messages(notes: &Value, writes: &mut Vec<(ObjectId, Value)>) 
 }
 
 impl FeedPolicy {
+    pub fn has_patches(&self) -> bool {
+        self.keeps_patches || !self.interrupted_backups.is_empty()
+    }
+
     pub fn is_valid(&self) -> bool {
         self.prefixes.len() <= MAX_PREFIXES && self.prefixes.iter().all(|it| it.len() <= MAX_PREFIX_BYTES)
     }
@@ -171,13 +177,19 @@ impl FeedPolicy {
 impl Default for FeedPolicy {
     fn default() -> FeedPolicy {
         let keep_ms = Duration::from_hours(24).as_millis() as u64;
-        FeedPolicy { prefixes: BTreeSet::new(), keep_ms, keep_bytes: 256 << 20, keeps_patches: false }
+        FeedPolicy {
+            prefixes: BTreeSet::new(),
+            keep_ms,
+            keep_bytes: 256 << 20,
+            keeps_patches: false,
+            interrupted_backups: BTreeSet::new(),
+        }
     }
 }
 
 impl Feed {
     pub(crate) fn is_on(&self) -> bool {
-        !self.policy.prefixes.is_empty() || self.policy.keeps_patches
+        !self.policy.prefixes.is_empty() || self.policy.has_patches()
     }
 
     pub(crate) fn prefixes(&self) -> Prefixes {
@@ -191,7 +203,7 @@ impl Feed {
                 let covering = self.policy.prefixes.iter().filter(|watched| prefix.starts_with(watched));
                 covering.map(|watched| self.since(watched).unwrap_or(opening)).min()
             }
-            FeedTopic::Patches => self.policy.keeps_patches.then(|| self.patches_since.unwrap_or(opening)),
+            FeedTopic::Patches => self.policy.has_patches().then(|| self.patches_since.unwrap_or(opening)),
             FeedTopic::Channels(_) => Some(Epoch(0)),
         }
     }
@@ -225,10 +237,10 @@ impl FeedOrders {
     pub fn begin_view(&mut self, era: Incarnation, opened: Option<Epoch>) {
         let kept = self.in_view.policy.prefixes.intersection(&self.policy.prefixes);
         let since = kept.filter_map(|it| Some((it.clone(), self.in_view.since(it).or(opened)?))).collect();
-        let keeps_patches = self.in_view.policy.keeps_patches && self.policy.keeps_patches;
+        let keeps_patches = self.in_view.policy.has_patches() && self.policy.has_patches();
         let patches_since = self.in_view.patches_since.or(opened).filter(|_| keeps_patches);
         let stays_off =
-            !self.in_view.is_on() && self.policy.prefixes.is_empty() && !self.policy.keeps_patches;
+            !self.in_view.is_on() && self.policy.prefixes.is_empty() && !self.policy.has_patches();
         let off_since = self.in_view.off_since.or(opened).filter(|_| stays_off);
         self.in_view = Feed {
             revision: self.revision,

@@ -26,6 +26,8 @@ pub enum Scan {
     /// No objects, but the next commits that concern a topic. It waits a while for one. Without a position it only tells the
     /// present one.
     Changes { topic: FeedTopic, after: Option<FeedPosition> },
+    /// Like `Snapshot`, of the objects from this id on. Any snapshot gives them in the order of their ids.
+    SnapshotOfRest { first: ObjectId },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -222,7 +222,9 @@ impl Harbor {
             {
                 return Ok(page);
             }
-            if let (Scan::Snapshot | Scan::Survey, Some(cursor)) = (&scan, page.cursor) {
+            if let (Scan::Snapshot | Scan::SnapshotOfRest { .. } | Scan::Survey, Some(cursor)) =
+                (&scan, page.cursor)
+            {
                 self.end_snapshot(cursor);
             }
         }
@@ -246,7 +248,10 @@ impl Harbor {
                 Err(ScanFailure::Unavailable) => return Err(Failure::Unavailable.into()),
                 // Nobody has seen any of it.
                 Err(ScanFailure::SnapshotLost)
-                    if matches!(scan, Scan::Snapshot | Scan::Count | Scan::Survey) => {}
+                    if matches!(
+                        scan,
+                        Scan::Snapshot | Scan::SnapshotOfRest { .. } | Scan::Count | Scan::Survey
+                    ) => {}
                 Err(ScanFailure::SnapshotLost) => return Err(Error::SnapshotLost),
             }
         }
@@ -292,6 +297,13 @@ impl Snapshot {
             position: None,
             ahead: None,
         }
+    }
+
+    /// A backup of the objects from this id on.
+    pub(crate) fn of_rest(harbor: &Harbor, first: ObjectId) -> Snapshot {
+        let mut snapshot = Snapshot::new(harbor, Listing::Backup);
+        snapshot.next = Some(Scan::SnapshotOfRest { first });
+        snapshot
     }
 
     /// Its place in the [feed](crate::feed): it has every commit up to there, and none after. This blocks if no page has come yet.

@@ -58,6 +58,11 @@ impl Draft {
         Ok(draft)
     }
 
+    /// A file with no name, on the draft's disk.
+    pub(super) fn scratch(&self) -> Result<File> {
+        tempfile::tempfile_in(folder_of(&self.target)).map_err(cannot_write(&self.path))
+    }
+
     /// Adds the next bytes of the backup.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.file.write_all(bytes).map_err(cannot_write(&self.path))

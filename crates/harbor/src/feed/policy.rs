@@ -49,6 +49,11 @@ pub(crate) fn change(harbor: &Harbor, change: impl Fn(&mut Policy)) -> Result<Po
     Err(Failure::Unknown.into())
 }
 
+pub(crate) fn swap_lease(policy: &mut Policy, old: Option<u64>, new: Option<u64>) {
+    policy.interrupted_backups.retain(|&lease| Some(lease) != old);
+    policy.interrupted_backups.extend(new);
+}
+
 fn check(policy: &Policy) -> Result<()> {
     let problem = match policy {
         _ if !policy.is_valid() => {

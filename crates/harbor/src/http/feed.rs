@@ -32,6 +32,8 @@ pub struct FeedOrder {
     pub keep_ms: Option<u64>,
     pub keep_bytes: Option<u64>,
     pub keeps_patches: Option<bool>,
+    /// An interrupted backup's old lease, and its new one.
+    pub leases: (Option<u64>, Option<u64>),
 }
 
 /// Returns the policy, once it is in force.
@@ -48,6 +50,7 @@ pub(super) fn take_order(harbor: &Harbor, order: &FeedOrder) -> crate::Result<Po
         policy.keep_ms = order.keep_ms.unwrap_or(policy.keep_ms);
         policy.keep_bytes = order.keep_bytes.unwrap_or(policy.keep_bytes);
         policy.keeps_patches = order.keeps_patches.unwrap_or(policy.keeps_patches);
+        policy::swap_lease(policy, order.leases.0, order.leases.1);
     })
 }
 

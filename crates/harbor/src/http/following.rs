@@ -1,4 +1,4 @@
-//! A backup that follows the feed: the command's end. Each question goes to any node that serves.
+//! A backup that follows the feed, for good or since it was interrupted: the command's end. Each question goes to any node that serves.
 
 use super::backup::{self, TIMEOUT, await_serving_node};
 use crate::backup::archive::follower::{self, Followed, PatchPage};
@@ -7,6 +7,7 @@ use crate::feed::Position;
 use crate::http::access::OtherFormat;
 use crate::http::{Client, NoAuthority};
 use crate::{Error, NodeId};
+use harbor_core::ObjectId;
 use parking_lot::Mutex;
 use std::path::Path;
 use std::time::Duration;
@@ -16,10 +17,18 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Any other is given up sooner, since the cluster keeps changes only so long.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct Remote<'a> {
+pub(super) struct Remote<'a> {
     client: &'a Client,
     /// The one that has last answered.
     node: Mutex<Option<NodeId>>,
+    /// It is told of the bytes of backups as they come.
+    received: &'a (dyn Fn(u64) + Sync),
+}
+
+impl<'a> Remote<'a> {
+    pub fn new(client: &'a Client, received: &'a (dyn Fn(u64) + Sync)) -> Remote<'a> {
+        Remote { client, node: Mutex::default(), received }
+    }
 }
 
 /// As [`Admin::follow_backup`](crate::Admin::follow_backup). It blocks.
@@ -29,7 +38,7 @@ pub fn follow(
     how: Following,
     tell: impl FnMut(FollowingNews) -> bool,
 ) -> crate::Result<()> {
-    follower::follow(&Remote { client, node: Mutex::default() }, dir, how, tell)
+    follower::follow(&Remote::new(client, &|_| {}), dir, how, tell)
 }
 
 impl Followed for Remote<'_> {
@@ -53,7 +62,22 @@ impl Followed for Remote<'_> {
     }
 
     fn save(&self, file: &Path) -> crate::Result<Contents> {
-        run(backup::save(self.client, file, |_| {}))
+        crate::backup::save::save(self, file, |_| {})
+    }
+
+    fn download(
+        &self,
+        first: ObjectId,
+        sink: &mut dyn FnMut(&[u8]) -> crate::Result<()>,
+    ) -> crate::Result<()> {
+        run(backup::download(self.client, first, |bytes| {
+            sink(bytes).map(|()| (self.received)(bytes.len() as u64))
+        }))
+    }
+
+    fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> crate::Result<()> {
+        let order = crate::http::feed::FeedOrder { leases: (old, new), ..Default::default() };
+        run(crate::http::feed::order(self.client, &order)).map(drop)
     }
 }
 

@@ -169,3 +169,25 @@ fn a_hush_ends_though_its_asker_dies_and_endless_ones_starve_nobody() {
     assert!(story.happens_within(ms(2000), |story| story.outcome(writer).is_some()));
     story.expect("berth", 2);
 }
+
+#[test]
+fn a_snapshot_that_has_ended_with_its_view_can_be_followed_by_one_of_the_rest() {
+    let mut story = Story::new(3);
+    let (_, member) = story.hub_and_member();
+    (0..10).for_each(|number| _ = story.commit(member, txn().set(&format!("crate {number}"), 1)));
+    let page = |story: &mut Story, scan| {
+        let scan = story.scan(member, scan, 1);
+        story.run_for(ms(1000));
+        story.take_page(member, scan).expect("it is answered")
+    };
+    let first = page(&mut story, Scan::Snapshot).unwrap();
+    let (cursor, seen) = (first.cursor.unwrap(), first.objects[0].0);
+    let newcomer = story.start_newcomer(0, 0);
+    story.command(member, harbor_core::views::Command::Add(vec![newcomer]));
+    story.run_until("it has joined", |story| story.view().members.len() == 4 && story.serves_newest(member));
+    assert!(page(&mut story, Scan::SnapshotFrom { cursor }).is_err());
+    let mut ids = Vec::from_iter((0..10).map(|number| harbor_sim::named(&format!("crate {number}"))));
+    ids.sort();
+    assert_eq!(seen, ids[0]);
+    assert_eq!(page(&mut story, Scan::SnapshotOfRest { first: ids[4] }).unwrap().objects[0].0, ids[4]);
+}

@@ -44,7 +44,7 @@ pub(in crate::log) struct OpenSnapshot {
 impl Walks {
     pub(super) fn enqueue(&mut self, asker: NodeId, question: Question, closed: Epoch) {
         let sought = match question.scan {
-            Scan::Snapshot | Scan::Count | Scan::Survey => {
+            Scan::Snapshot | Scan::SnapshotOfRest { .. } | Scan::Count | Scan::Survey => {
                 return self.starts.entry(question.user).or_default().push_back((asker, question));
             }
             Scan::Ended { from, before } => Sought::Ended { from, before },
@@ -58,9 +58,9 @@ impl Walks {
         let now = cx.now;
         self.end(cx, view, |_, snapshot| snapshot.expires <= now);
         while let Some((asker, question)) = self.next_start() {
-            let cursor = self.begin(cx, view, asker, question.user, closed.next());
+            let cursor = self.begin(cx, view, asker, &question, closed.next());
             let sought = match question.scan {
-                Scan::Snapshot => Sought::All,
+                Scan::Snapshot | Scan::SnapshotOfRest { .. } => Sought::All,
                 _ => Sought::Summary {
                     earlier: Summary::default(),
                     keeps_snapshot: question.scan == Scan::Survey,
@@ -92,16 +92,16 @@ impl Walks {
         cx: &mut Context,
         view: &View,
         asker: NodeId,
-        user: Option<UserId>,
+        question: &Question,
         epoch: Epoch,
     ) -> u64 {
         // Random, so that a cursor from another view finds nothing.
         let mut ids = std::iter::repeat_with(|| cx.rng.u32(..));
         let snapshot_id =
             ids.find(|snapshot_id| !self.snapshots.contains_key(snapshot_id)).expect("the draws have no end");
-        let expires = cx.now + SNAPSHOT_IDLE;
-        self.snapshots
-            .insert(snapshot_id, OpenSnapshot { asker, user, epoch, next: ObjectId(0), pages: 0, expires });
+        let (user, expires) = (question.user, cx.now + SNAPSHOT_IDLE);
+        let next = if let Scan::SnapshotOfRest { first } = question.scan { first } else { ObjectId(0) };
+        self.snapshots.insert(snapshot_id, OpenSnapshot { asker, user, epoch, next, pages: 0, expires });
         view.hubs().for_each(|hub| cx.send(hub, Scanning::BeginSnapshot(snapshot_id, epoch)));
         snapshot_cursor(snapshot_id, 0)
     }
@@ -134,7 +134,11 @@ impl Walks {
                     .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor))))
             }
             Scan::Ended { .. } => Some((ObjectId(0), open, None)),
-            Scan::Snapshot | Scan::Count | Scan::Survey | Scan::Changes { .. } => {
+            Scan::Snapshot
+            | Scan::SnapshotOfRest { .. }
+            | Scan::Count
+            | Scan::Survey
+            | Scan::Changes { .. } => {
                 unreachable!("a snapshot is begun before it is read")
             }
         };

@@ -11,6 +11,7 @@ use crate::backup::save;
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use crate::feed::{Position, policy};
+use harbor_core::ObjectId;
 use harbor_core::feed::{FeedPage, FeedRefusal, FeedTopic};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -22,11 +23,11 @@ use std::time::{Duration, Instant};
 /// A file of changes is ended at this size, so that old ones can be deleted.
 const FILE_BYTES: u64 = 64 << 20;
 /// Each page costs two syncs. So after one that is smaller than this, it lets commits gather for a while.
-const LARGE_PAGE_BYTES: u64 = 256 << 10;
-const PAGE_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const LARGE_PAGE_BYTES: u64 = 256 << 10;
+pub(super) const PAGE_INTERVAL: Duration = Duration::from_millis(100);
 /// How often it asks for the present position, by which it knows that it lacks no commit before some time. That takes an epoch.
 const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A full backup has this name until its position is known.
 const UNNAMED: &str = "next.backup";
 
@@ -62,14 +63,20 @@ pub(crate) trait Followed: Sync {
     fn page(&self, after: Option<Position>) -> Result<PatchPage>;
 
     fn save(&self, file: &Path) -> Result<Contents>;
+
+    /// Hands `sink` a backup of the objects from the `first` id on, as far as it gets.
+    fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
+
+    /// Takes one id out of the policy's interrupted backups, and puts another in.
+    fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> Result<()>;
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PatchPage {
-    page: FeedPage,
+    pub(super) page: FeedPage,
     /// Just before it was asked for.
     unix_millis: i64,
-    id_keys: [[u8; 16]; 2],
+    pub(super) id_keys: [[u8; 16]; 2],
 }
 
 /// The part that fetches the changes.
@@ -257,7 +264,17 @@ impl Followed for Harbor {
     }
 
     fn save(&self, file: &Path) -> Result<Contents> {
-        save::save(self, file).map_err(|error| passing(self, error))
+        save::save(self, file, |_| {}).map_err(|error| passing(self, error))
+    }
+
+    fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let written = save::write(self, first, |bytes| sink(&bytes));
+        written
+            .map_err(|error| if matches!(error, Error::SnapshotLost) { passing(self, error) } else { error })
+    }
+
+    fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> Result<()> {
+        policy::change(self, |policy| policy::swap_lease(policy, old, new)).map(drop)
     }
 }
 

@@ -10,6 +10,7 @@
 
 mod changes;
 pub(crate) mod follower;
+pub(crate) mod instalments;
 mod point;
 mod replay;
 

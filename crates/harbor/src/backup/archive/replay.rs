@@ -29,14 +29,12 @@ pub(super) struct Plan<'a> {
     pub reached: Milestone,
     /// Whether a commit follows the point.
     pub has_passed_point: bool,
-    /// For each object that is written: whether its first patch needs the value in the full backup.
-    needs_old_value: FxHashMap<ObjectId, bool>,
 }
 
 impl<'a> Plan<'a> {
     pub fn new(start: Milestone, chain: &'a Chain, point: RestorePoint) -> Result<Plan<'a>> {
         let hasher = Hasher::with_keys(chain[0].1.id_keys);
-        let (marker, mut needs_old_value) = (hasher.id(MARKER), FxHashMap::default());
+        let marker = hasher.id(MARKER);
         let (mut reached, mut markers_bucket) = (start, Vec::new());
         let flow = each_commit(chain, start.position, |commit| {
             let state = Milestone { position: commit.position, unix_millis: commit.date };
@@ -45,7 +43,6 @@ impl<'a> Plan<'a> {
             }
             for patch in patches(commit) {
                 let patch = patch?;
-                needs_old_value.entry(patch.object).or_insert(patch.needs_old_value());
                 if patch.object == marker {
                     markers_bucket = patch.apply(&markers_bucket).ok_or_else(|| misfit(commit))?;
                 }
@@ -54,46 +51,63 @@ impl<'a> Plan<'a> {
             Ok(Continue(()))
         });
         let has_passed_point = flow?.is_break();
-        Ok(Plan { start: start.position, chain, hasher, reached, has_passed_point, needs_old_value })
+        Ok(Plan { start: start.position, chain, hasher, reached, has_passed_point })
     }
 
     /// The entries of the state that it has reached. They are in the same order each time, so a restore can be repeated.
-    pub fn pages(mut self, full: &Path) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<>> {
-        let (hasher, mut saved, mut written) = (self.hasher, FxHashMap::default(), FxHashMap::default());
-        self.needs_old_value.retain(|_, needs| *needs);
-        for page in Reader::open(full)?.take_while(|_| !self.needs_old_value.is_empty()) {
-            let values = page?.into_iter().map(|entry| (hasher.id(entry.as_key()), entry.value));
-            saved.extend(values.filter(|(object, _)| self.needs_old_value.contains_key(object)));
-        }
-        _ = each_commit(self.chain, self.start, |commit| {
-            if commit.position > self.reached.position {
-                return Ok(Break(()));
-            }
-            for patch in patches(commit) {
-                let patch = patch?;
-                let old = written.remove(&patch.object).or_else(|| saved.remove(&patch.object));
-                written.insert(
-                    patch.object,
-                    patch.apply(&old.unwrap_or_default()).ok_or_else(|| misfit(commit))?,
-                );
-            }
-            Ok(Continue(()))
-        })?;
-        let mut written: Vec<(ObjectId, Vec<u8>)> = written.into_iter().collect();
-        written.sort_unstable_by_key(|&(object, _)| object);
-        let objects = Vec::from_iter(written.iter().map(|&(object, _)| object));
-        let unchanged = Reader::open(full)?.map(move |page| {
-            let is_unchanged = |entry: &Entry| objects.binary_search(&hasher.id(entry.as_key())).is_err();
-            Ok(page?.into_iter().filter(is_unchanged).collect())
-        });
-        let marker = hasher.id(MARKER);
-        let changed =
-            written.into_iter().filter(move |&(object, _)| object != marker).map(move |(object, bucket)| {
-                let mut entries = Vec::new();
-                Listing::Backup.add_entries(&hasher, object, &bucket, &mut entries).map(|()| entries)
+    pub fn pages(self, full: &Path) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<>> {
+        let full = full.to_owned();
+        patched(self.hasher, move || Reader::open(&full), &|take| {
+            let flow = each_commit(self.chain, self.start, |commit| {
+                if commit.position > self.reached.position {
+                    return Ok(Break(()));
+                }
+                patches(commit).try_for_each(|patch| take(commit, patch?)).map(Continue)
             });
-        Ok(unchanged.chain(changed))
+            flow.map(drop)
+        })
     }
+}
+
+/// Gives each patch that is to be applied, in order, with its commit.
+pub(super) type EachPatch<'a> = &'a dyn Fn(&mut dyn FnMut(&NotedCommit, Patch) -> Result<()>) -> Result<()>;
+
+/// The entries of a `full` backup, after some patches. The objects that those write are held in memory.
+pub(super) fn patched<P: Iterator<Item = Result<Vec<Entry>>>, F: Fn() -> Result<P>>(
+    hasher: Hasher,
+    full: F,
+    each_patch: EachPatch,
+) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<P, F>> {
+    let (mut needs_old_value, mut saved, mut written) =
+        (FxHashMap::default(), FxHashMap::default(), FxHashMap::default());
+    each_patch(&mut |_, patch| {
+        needs_old_value.entry(patch.object).or_insert(patch.needs_old_value());
+        Ok(())
+    })?;
+    needs_old_value.retain(|_, needs| *needs);
+    for page in full()?.take_while(|_| !needs_old_value.is_empty()) {
+        let values = page?.into_iter().map(|entry| (hasher.id(entry.as_key()), entry.value));
+        saved.extend(values.filter(|(object, _)| needs_old_value.contains_key(object)));
+    }
+    each_patch(&mut |commit, patch| {
+        let old = written.remove(&patch.object).or_else(|| saved.remove(&patch.object));
+        written.insert(patch.object, patch.apply(&old.unwrap_or_default()).ok_or_else(|| misfit(commit))?);
+        Ok(())
+    })?;
+    let mut written: Vec<(ObjectId, Vec<u8>)> = written.into_iter().collect();
+    written.sort_unstable_by_key(|&(object, _)| object);
+    let objects = Vec::from_iter(written.iter().map(|&(object, _)| object));
+    let unchanged = full()?.map(move |page| {
+        let is_unchanged = |entry: &Entry| objects.binary_search(&hasher.id(entry.as_key())).is_err();
+        Ok(page?.into_iter().filter(is_unchanged).collect())
+    });
+    let marker = hasher.id(MARKER);
+    let changed =
+        written.into_iter().filter(move |&(object, _)| object != marker).map(move |(object, bucket)| {
+            let mut entries = Vec::new();
+            Listing::Backup.add_entries(&hasher, object, &bucket, &mut entries).map(|()| entries)
+        });
+    Ok(unchanged.chain(changed))
 }
 
 fn each_commit(
@@ -113,7 +127,7 @@ fn each_commit(
     Ok(Continue(()))
 }
 
-fn patches(commit: &NotedCommit) -> impl Iterator<Item = Result<Patch<'_>>> {
+pub(super) fn patches(commit: &NotedCommit) -> impl Iterator<Item = Result<Patch<'_>>> {
     let body = Notes::read(&commit.notes).next().map_or(&[][..], |(_, body)| body);
     Patch::read(body).map(|patch| patch.ok_or_else(|| misfit(commit)))
 }

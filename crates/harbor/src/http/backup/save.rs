@@ -1,14 +1,13 @@
 //! Taking a backup: the command's end, and the node's.
-//!
-//! A snapshot lives in the homes' memory, and ends with the view. So when one breaks off, or its node dies, the
-//! backup starts over with a new snapshot, through any node.
 
 use super::{TIMEOUT, await_serving_node};
-use crate::backup::{Contents, Draft, MAX_ATTEMPTS, tables};
+use crate::backup::{Contents, Draft, tables};
+use crate::http::following::Remote;
 use crate::http::{Client, NoAuthority};
 use crate::{Error, Harbor, NodeId};
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
+use harbor_core::ObjectId;
 use http_body_util::{BodyExt, Channel};
 use std::path::Path;
 use tokio::sync::OwnedSemaphorePermit;
@@ -21,37 +20,30 @@ pub enum SaveProgress<'a> {
     StartingOver(&'a str),
 }
 
-/// Takes a backup. `file` is replaced only by one that is complete, on the disk, and has been read back.
-pub async fn save(client: &Client, file: &Path, progress: impl Fn(SaveProgress)) -> Result<Contents> {
-    // A shorter wait at first: more likely than not, the cluster is simply down.
-    let (mut node, mut attempts) = (await_serving_node(client, TIMEOUT / 6).await?, 1);
-    loop {
-        // Only the cluster's failures are worth another attempt, and not those of the disk here.
-        match download(client, node, file, &progress).await {
-            Err(Error::BackupInterrupted(why)) if attempts < MAX_ATTEMPTS => {
-                progress(SaveProgress::StartingOver(&why))
-            }
-            saved => return Ok(saved?),
-        }
-        (node, attempts) = (await_serving_node(client, TIMEOUT).await?, attempts + 1);
-    }
+/// As [`Admin::save_backup`](crate::Admin::save_backup). It blocks.
+pub fn save(client: &Client, file: &Path, progress: impl Fn(SaveProgress) + Sync) -> Result<Contents> {
+    // A short wait: more likely than not, the cluster is simply down.
+    crate::http::runtime()?.block_on(await_serving_node(client, TIMEOUT / 6))?;
+    let received = |bytes| progress(SaveProgress::Received(bytes));
+    let cluster = Remote::new(client, &received);
+    Ok(crate::backup::save::save(&cluster, file, |why| progress(SaveProgress::StartingOver(why)))?)
 }
 
-async fn download(
+/// Through any node.
+pub(crate) async fn download(
     client: &Client,
-    node: NodeId,
-    file: &Path,
-    progress: &impl Fn(SaveProgress),
-) -> crate::Result<Contents> {
-    let mut draft = Draft::create(file)?;
-    receive(client, node, "/api/backup", &mut draft, |bytes| progress(SaveProgress::Received(bytes))).await?;
-    draft.commit()
+    first: ObjectId,
+    sink: impl FnMut(&[u8]) -> crate::Result<()>,
+) -> Result<()> {
+    let node = await_serving_node(client, TIMEOUT).await?;
+    Ok(receive(client, node, "/api/backup", postcard::to_stdvec(&first)?.into(), sink).await?)
 }
 
 /// Saves the tables in one node's memory to a new file, and returns its size. If that is 0, there are none, and no file.
 pub async fn save_tables(client: &Client, node: NodeId, file: &Path) -> Result<u64> {
     let (mut draft, mut size) = (Draft::create_new(file)?, 0);
-    match receive(client, node, "/api/tables", &mut draft, |bytes| size += bytes).await {
+    let sink = |bytes: &[u8]| draft.append(bytes).map(|()| size += bytes.len() as u64);
+    match receive(client, node, "/api/tables", Bytes::new(), sink).await {
         Err(Error::BackupInterrupted(why)) => bail!(why),
         received => received?,
     }
@@ -65,14 +57,12 @@ async fn receive(
     client: &Client,
     node: NodeId,
     path: &str,
-    draft: &mut Draft,
-    mut progress: impl FnMut(u64),
+    request: Bytes,
+    mut sink: impl FnMut(&[u8]) -> crate::Result<()>,
 ) -> crate::Result<()> {
-    let mut body = from_node(node, client.open(node, path, Bytes::new())).await?;
+    let mut body = from_node(node, client.open(node, path, request)).await?;
     while let Some(frame) = from_node(node, async { Ok(body.frame().await.transpose()?) }).await? {
-        let data = frame.into_data().unwrap_or_default();
-        draft.append(&data)?;
-        progress(data.len() as u64);
+        sink(&frame.into_data().unwrap_or_default())?;
     }
     Ok(())
 }
@@ -86,10 +76,10 @@ async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> 
 }
 
 /// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
-pub(crate) fn stream(harbor: Harbor, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
+pub(crate) fn stream(harbor: Harbor, first: ObjectId, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
     stream_from(move |sink| {
         let _permit = permit;
-        harbor.admin().write_backup(sink)
+        crate::backup::save::write(&harbor, first, sink)
     })
 }
 

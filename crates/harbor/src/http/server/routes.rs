@@ -161,7 +161,8 @@ impl Endpoint {
                 feed::stream_snapshot(self.harbor.clone(), body, self.permit().await?).boxed(),
             )),
             "/api/backup" => {
-                Ok(respond(BINARY, backup::stream(self.harbor.clone(), self.permit().await?).boxed()))
+                let first = if body.is_empty() { ObjectId(0) } else { postcard::from_bytes(&body)? };
+                Ok(respond(BINARY, backup::stream(self.harbor.clone(), first, self.permit().await?).boxed()))
             }
             "/api/tables" => {
                 Ok(respond(BINARY, backup::stream_tables(self.harbor.clone(), self.permit().await?).boxed()))
