@@ -1,6 +1,6 @@
 # Backups hold keys and values, not disks
 
-**Decision.** A backup is a walk over one epoch's state, taken under load. If the view changes, it starts over. A restore writes it back as ordinary transactions, into a cluster of any size,
+**Decision.** A backup is a walk over one epoch's state, taken under load. If the view changes, it goes on in instalments. A restore writes it back as ordinary transactions, into a cluster of any size,
 and shuts clients out until it has ended or is aborted.
 
 ## The problem
@@ -41,9 +41,14 @@ The first version simply failed, and a nightly job would have had no backup that
 | Option | |
 |---|---|
 | Let the snapshot outlive the view | Standbys must keep old values too, and copying a table must copy them. It still dies with a home and its standby, or with the sending node |
-| **Start over, through any node** | One loop in the command, which covers every such failure. The work so far is lost |
+| Start over, through any node | One loop in the command, which covers every such failure. But the work so far is lost, and a long rolling restart [used up all ten attempts](bugs/886-backup-gives-up-while-views-change.md) |
+| Send again only the ranges whose digests have changed | Under even writes that is all of them. And to compare objects takes a whole walk within one view |
+| **Start over once, and then go on in *instalments*** | Each is a new snapshot, from the id at which the last broke off. The [patches](restoring-to-a-moment.md) since bring the earlier ones to the last one's state. The homes keep nothing new |
 
-With 5 million objects on 30 nodes under load, and a hub killed part of the way through, the backup started over once and took 17.8 s in all.
+The first attempt asks for no patches, so a backup that nothing disturbs costs what it did. A disturbed one takes a *lease* on them, apart from the order of `--follow`, so that neither ends the other's.
+A killed backup cannot give its lease back. So a root whose view is 20 minutes old ends all leases, and a live backup renews its own after ten, which begins a new view. No two clocks are compared.
+
+Before instalments, with 5 million objects on 30 nodes under load, and a hub killed part of the way through, the backup started over once and took 17.8 s in all.
 Restoring it into 7 nodes, with a hub killed as it began, took 29.7 s. That is one run, on the same busy machine.
 
 ## A restore that is interrupted

@@ -10,6 +10,7 @@
 | A poll | Each part works on a quota of objects. [Wide requests](bugs/34-wide-transactions-end-views.md) have windows of objects too | `quota.rs`, `admission/asking.rs` |
 | An epoch | Each hub has a share. A record larger than that goes only in its hub's *own* epoch, which the hubs have in rotation | `hub/{commit,postponed}.rs` |
 | A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `link/{flow,send_queue}.rs` |
+| Small work | It [passes](#small-work-beside-large) what waits for any of these, and a path takes only what keeps it full | `link/depth.rs`, `admission/fair_line.rs` |
 | Timeouts | A link that is moving, with more to come, is *busy*. That restarts pings, probes, requests to join, turn deadlines, fetches and a member's lease | `link/flow.rs` |
 | Recovery | It renews members' leases only while some hub sees it get further, and only in 16 views in a row | `log/recovery/headway.rs` |
 
@@ -81,6 +82,28 @@ in `crates/sim/tests/slow_holders.rs`, each failed before its fix.
 Both excuses were at first without limit, so a role holder with slow links kept its role for as long as it read 5 MB a few times a second. A second reader found that, and `large_transactions_excuse_only_what_they_could_explain` failed.
 They are now 4 ms for each MiB, and the two tests read 25 MB in place of 5. The `MGET`s then ran once more on three hubs, on the same keys and on different ones, at a load of 90. No view ended. The other rows were not run again.
 
+## Small work beside large
+While 200 clients read values of 900 kB through a node, a small write there took 130 to 380 ms at the median, and up to a second. On another node it took 5. It stood in three queues:
+
+| Where | For how long | The cure |
+|---|---|---|
+| The link from the hub, behind a window of answers | 24 ms for each trip | A path takes half as much again as it moves in its shortest round trip (`link/depth.rs`). The rest waits at the hub |
+| The node's runs, which start oldest first | Until it was older than every reader, who had each waited 400 ms for room | Light runs pass heavy ones, one for each 4 KiB of those |
+| Beside large writes: the log, behind the member's window | 100 ms and more | The same depth, for the member's budget |
+
+The rule is one: **large work waits where small work can pass it.** Work of a few kilobytes needs room too, and had queued behind all 200. So each such line now goes by fair queueing.
+
+| Option | Verdict |
+|---|---|
+| A second lane, or overtaking within a link | A grant, a recall and a handoff rely on their order. Waiting for room was safe already |
+| A smaller window | It would starve links of 80 ms |
+| A hub's window by the time until a turn ends | One slow body would look like a queue, and shut all large work out |
+| **By the link's own receipts** | They see only the link. For the budget, a record's acknowledgement does the same |
+
+We first mended only the link, and the slowest waits stayed at a second. A trace of the small write then showed the time in its body's stage.
+
+FIGURES
+
 ## What we got wrong
 - **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large epoch about a dozen times in one poll,
   into fresh memory, and missed its heartbeats. It now shares a replicated batch of fragments, and spreads the rest over several polls. Its longest stall in three pairs of runs went from 469, 278 and 359 ms to 179, 178 and 204. It is
@@ -104,6 +127,6 @@ Seed 301140316, one of 48,000, found that a new view's hubs told their members t
 ## What it costs, and does not cure
 - While a member's link is busy, its turns are not revoked. A slow body there can hold its objects until its own time limit.
 - Busy links put off the repeat of a recovery's lost fetch by up to 32 timeouts, and twice as long each further time. It was once without bound, and a random run hung: reports that were longer than a packet kept the links busy themselves. A rebuild [no longer waits](bugs/460-rebuild-waits-for-a-damaged-member.md) for a fetch that is known to be lost.
-- A link is one queue, so small transactions wait behind large ones that are already on it.
+- A link is one queue, so small transactions wait behind the few large values that are already on it, or behind all of one large transaction. Links between hubs still take a whole window.
 - An object that is handed off is not counted before it is written. If it grows to 1 MiB with thousands of readers behind it, each is sent a copy. That is slow, but within the credits.
 - The control lane has no credits. Its largest message is the Raft log, which grows with the members and not with the data.

@@ -27,7 +27,10 @@ The price is that a backup cannot follow just one prefix: a part of a collection
 **A quiet cluster gives no sign of the time.** To know that it lacks nothing before noon, the command asks for the present position every 5 s, and notes the time once it has come that far. A later moment is refused, where the latest state would have been a guess.
 
 ## One prefix
-It is the same restore, with a smaller file and a narrower deletion. So it is atomic, can be repeated after a crash, and needed no new phase. It does shut out the clients of other keys meanwhile. Doing without that would need every transaction to test its keys against a prefix.
+It is the same restore, with a smaller file and a narrower deletion. So it is atomic, can be repeated after a crash, and needed no new phase.
+At first it shut out all clients. Now its marker has a *wall*: the prefix. Every transaction reads the marker during a restore anyway, so only those runs test their keys, and any other pays one test of an empty field for each key.
+A run that has met the wall commits nothing, even if its body catches the error. A collection's parts need no test, since each operation reads its root.
+The search for orphans cannot stand writers beside it. So an abort, or an attempt that takes another's place, writes a marker with no wall, and that shuts all out at once.
 The homes filter the walk, and the search for orphans is left out unless an earlier attempt may have written some. A collection's dropped parts come along, since a sorted set counts on the collector to remove their names.
 
 ## How we know
@@ -35,4 +38,4 @@ The homes filter the walk, and the search for orphans is left out unless an earl
 - Three nodes write to a map, a queue, a table and plain keys, with tokens. Nine states from the archive equal backups taken at those positions, byte for byte.
 - An audit with mirrors has a backup follow through all its episodes, and kills it after each. Two states are restored into a new cluster, and count as reads in the history.
 
-What following costs the main job has not been measured. It logs about as much as [watching every key](feed.md#what-it-costs) does.
+What following costs the main job has not been measured. Its patches are [logged once](feed.md#each-value-is-logged-once) with their writes, as notes are.

@@ -32,3 +32,12 @@ they pay for running more code on a cold cache at each wake-up; we have not conf
 ## What went wrong
 A node without TLS that called one with it got no explanation. The server's alert is 7 bytes, shorter than our frame's
 header, so the caller saw only a closed connection. It now recognizes the alert and says what is missing.
+
+## A storm of reconnections
+After a restart, 5,000 clients called a node with one core, which needs 4 s for them all. With a timeout of 1 s, 162 got in within 16 s, in 77,000 tries. Hellos were answered oldest first, so each just as its caller gave up, or after.
+
+To pass over those who have left would not do by itself: the oldest who is still there has no time left either. So the newest hello goes first, after any later step of a handshake, and one whose caller closes leaves the line (`tls/handshakes.rs`).
+All 5,000 then got in within 4.7 s, in 11,565 tries. Patient clients took 4.0 s, and 3.8 before. Each is one run, at a load of 60 to 100 from other work.
+
+All four ports share the rule. The guest and HTTP ports had worked hellos out on their own threads, where the line was the kernel's, and could not be reordered.
+The price is that an old hello waits for as long as newer ones keep the threads busy. Oldest first, all would wait then.

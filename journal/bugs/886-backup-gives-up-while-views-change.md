@@ -1,6 +1,6 @@
 # 886. A backup gives up while nodes are restarted gracefully
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester who followed up leads. [The journal](../backups.md) had foreseen it.
 
@@ -8,7 +8,9 @@
 
 **Cause.** A snapshot ends with its view, so each handover starts the backup afresh. It has ten attempts.
 
-**Proposed fix.** Have each home keep its table as of the snapshot's epoch across views. That costs memory, and is not enough: a node that is restarted is often a home, or the sender. So standbys must keep the old values too, a copy of a table must carry them, and another node must be able to go on from a cursor.
-Or a new attempt could send only the ranges of ids whose digests have changed, which ends unless writes outrun the link. Neither was built. More attempts would only fail later.
+**Fix.** After its first interruption a backup goes on [in instalments](../backups.md#when-the-view-changes), each from the id at which the last broke off. The feed's patches bring them to one state (`backup/archive/instalments.rs`).
 
-**Test.** `the_snapshot_of_a_backup_outlasts_a_change_of_view_with_no_fault` in `crates/sim/tests/weak_spots.rs` is expected to fail. It shows one snapshot lost, as a member joins.
+**Test.** `a_backup_that_is_interrupted_again_and_again_has_the_state_of_its_last_instalment`, in that file, breaks off each download in its third frame while keys change. The file must equal a backup taken afterwards.
+
+**Cost.** Such a backup changes the view twice, and once more in each ten minutes. Meanwhile the cluster keeps patches, and the command holds the keys that change in memory.
+It starts over if the feed drops patches before it has fetched them, or if a flush or a restore comes between. A guest cannot order patches, so its backup still has ten attempts.

@@ -498,7 +498,7 @@ At e4d223f it was busy during the first two.
 | [883](883-add-waits-for-a-member-just-cut-off.md) | An `add` that begins just after a member is cut off waits for minutes | fixed |
 | [884](884-restore-from-a-pipe-shuts-clients-out.md) | A restore from a pipe shuts all clients out | fixed |
 | [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | fixed |
-| [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
+| [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | fixed |
 | [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | fixed |
 | [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | fixed |
 | [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | fixed |
