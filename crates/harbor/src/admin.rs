@@ -2,7 +2,7 @@
 
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
-use crate::backup::archive::follower;
+use crate::backup::archive::{follower, instalments};
 use crate::backup::order::RestoreOrder;
 use crate::backup::{
     Contents, Excerpt, Following, FollowingNews, Restore, RestoreMode, Restored, attempt, restore, save,
@@ -142,7 +142,7 @@ impl<'a> Admin<'a> {
     /// Takes a [backup](crate::backup) of the running cluster. `file` is replaced only by one that is complete, on
     /// the disk, and has been read back.
     pub fn save_backup(self, file: impl AsRef<Path>) -> Result<Contents> {
-        save::save(self.0, file.as_ref(), |_| {})
+        instalments::save(self.0, file.as_ref(), |_| {})
     }
 
     /// Keeps an [`Archive`](crate::backup::Archive) in `dir`, with every state that the cluster has from now on. It blocks until

@@ -3,8 +3,9 @@
 use super::{Dir, show};
 use anyhow::{Context, Result, ensure};
 use harbor::backup::{Archive, Contents, Excerpt, Following, FollowingNews, RestoreMode, RestorePoint};
-use harbor_admin::backup::{self, SaveProgress};
+use harbor_admin::backup;
 use harbor_admin::feed::{self, FeedOrder};
+use harbor_admin::following::SaveProgress;
 use harbor_admin::words::{count, parse_key};
 use harbor_admin::{following, progress};
 use indicatif::HumanBytes;
@@ -89,7 +90,7 @@ pub fn save(args: BackupArgs) -> Result<()> {
             bar.reset();
         }
     };
-    let saved = backup::save(cluster.client(), file, show);
+    let saved = following::save(cluster.client(), file, show);
     let contents = saved.context("no backup was taken, and nothing was replaced")?;
     println!("Saved {} to {}.", describe(contents), file.display());
     Ok(())

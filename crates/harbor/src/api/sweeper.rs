@@ -14,13 +14,11 @@ use super::restore_check::{MARKER, read_marker};
 use super::scan::{Entry, Listing, Page};
 use super::sighting::{first_sighting, stored_first};
 use super::tally::Meter;
-use crate::backup::archive::instalments::LEASE_TERM;
 use crate::body::Tx;
 use crate::config::random_bytes;
 use crate::encoding::envelope::unix_millis;
 use crate::encoding::keys::{Key, unless_spoiled};
 use crate::error::{Error, Result};
-use crate::feed::policy;
 use crate::runtime::Input;
 use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::Scan;
@@ -121,13 +119,7 @@ impl Sweeper {
         self.harbor.sight_earlier_boots();
         let (mut pause, began) = (Duration::ZERO, std::time::Instant::now());
         while self.stand_by(pause) {
-            // A backup that lives renews its lease, which ends the view.
-            let leases = &self.view.feed.policy.interrupted_backups;
-            if !leases.is_empty() && began.elapsed() > LEASE_TERM {
-                _ = policy::change(&self.harbor, |it| {
-                    it.interrupted_backups.retain(|id| !leases.contains(id))
-                });
-            }
+            self.harbor.end_stale_leases(&self.view, began.elapsed());
             pause = self.sweep_page().unwrap_or(PAUSE_AFTER_PASS);
         }
     }

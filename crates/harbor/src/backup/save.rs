@@ -1,40 +1,17 @@
 //! Taking a backup: walking a snapshot, and encoding it as the file.
 
-use super::archive::follower::Followed;
-use super::archive::instalments::{self, PatchLease};
-use super::draft::Draft;
-use super::file::Contents;
 use super::format::{Encoder, Frame, Milestone};
 use super::taken::Taking;
 use crate::api::{Entry, Harbor, Snapshot};
 use crate::encoding::envelope::unix_millis;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use harbor_core::ObjectId;
-use std::path::Path;
 
 /// How often in a row a backup may be interrupted, without having got any further.
 pub const MAX_ATTEMPTS: usize = 10;
 /// A frame is restored as one transaction, so it stays well within the limits of one.
 const FRAME_ENTRIES: usize = 1000;
 const FRAME_BYTES: u64 = 1 << 20;
-
-/// `starts_over` is told why.
-pub(crate) fn save(cluster: &dyn Followed, file: &Path, starts_over: impl Fn(&str)) -> Result<Contents> {
-    let at_once = |mut draft: Draft| {
-        cluster.download(ObjectId(0), &mut |bytes| draft.append(bytes)).and_then(|()| draft.commit())
-    };
-    let (mut outcome, mut lease) = (at_once(Draft::create(file)?), PatchLease::new(cluster));
-    for _ in 1..MAX_ATTEMPTS {
-        let Err(Error::BackupInterrupted(why)) = &outcome else { break };
-        starts_over(why);
-        // A guest gets none.
-        outcome = match (Draft::create(file)?, lease.hold()) {
-            (draft, Ok(())) => instalments::save(cluster, &mut lease, draft),
-            (draft, Err(_)) => at_once(draft),
-        };
-    }
-    outcome
-}
 
 /// Of the objects from the `first` id on.
 pub(crate) fn write(harbor: &Harbor, first: ObjectId, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
@@ -48,7 +25,7 @@ pub(crate) fn write(harbor: &Harbor, first: ObjectId, sink: impl FnMut(Vec<u8>) 
     Ok(())
 }
 
-/// Returns the [id](Contents::id).
+/// Returns the [id](super::Contents::id).
 pub(super) fn encode(
     taken: Option<Milestone>,
     pages: impl Iterator<Item = Result<impl IntoIterator<Item = Entry>>>,

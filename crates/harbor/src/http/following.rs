@@ -1,7 +1,8 @@
 //! A backup that follows the feed, for good or since it was interrupted: the command's end. Each question goes to any node that serves.
 
 use super::backup::{self, TIMEOUT, await_serving_node};
-use crate::backup::archive::follower::{self, Followed, PatchPage};
+use crate::backup::archive::followed::{Followed, PatchPage};
+use crate::backup::archive::follower;
 use crate::backup::{Contents, Following, FollowingNews};
 use crate::feed::Position;
 use crate::http::access::OtherFormat;
@@ -17,7 +18,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Any other is given up sooner, since the cluster keeps changes only so long.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) struct Remote<'a> {
+struct Remote<'a> {
     client: &'a Client,
     /// The one that has last answered.
     node: Mutex<Option<NodeId>>,
@@ -26,7 +27,7 @@ pub(super) struct Remote<'a> {
 }
 
 impl<'a> Remote<'a> {
-    pub fn new(client: &'a Client, received: &'a (dyn Fn(u64) + Sync)) -> Remote<'a> {
+    fn new(client: &'a Client, received: &'a (dyn Fn(u64) + Sync)) -> Remote<'a> {
         Remote { client, node: Mutex::default(), received }
     }
 }
@@ -39,6 +40,28 @@ pub fn follow(
     tell: impl FnMut(FollowingNews) -> bool,
 ) -> crate::Result<()> {
     follower::follow(&Remote::new(client, &|_| {}), dir, how, tell)
+}
+
+pub enum SaveProgress<'a> {
+    /// So many more bytes have come.
+    Received(u64),
+    /// For this reason.
+    StartingOver(&'a str),
+}
+
+/// As [`Admin::save_backup`](crate::Admin::save_backup). It blocks.
+pub fn save(
+    client: &Client,
+    file: &Path,
+    progress: impl Fn(SaveProgress) + Sync,
+) -> anyhow::Result<Contents> {
+    // A short wait: more likely than not, the cluster is simply down.
+    crate::http::runtime()?.block_on(await_serving_node(client, TIMEOUT / 6))?;
+    let received = |bytes| progress(SaveProgress::Received(bytes));
+    let cluster = Remote::new(client, &received);
+    Ok(crate::backup::archive::instalments::save(&cluster, file, |why| {
+        progress(SaveProgress::StartingOver(why))
+    })?)
 }
 
 impl Followed for Remote<'_> {
@@ -59,10 +82,6 @@ impl Followed for Remote<'_> {
             *self.node.lock() = Some(node);
             Ok(postcard::from_bytes(&answer)?)
         })
-    }
-
-    fn save(&self, file: &Path) -> crate::Result<Contents> {
-        crate::backup::save::save(self, file, |_| {})
     }
 
     fn download(

@@ -3,17 +3,13 @@
 //! It keeps nothing but the files, so it may be killed at any moment.
 
 use super::changes::ChangesFile;
-use super::{Archive, CHANGES, FULL};
-use crate::api::Harbor;
+use super::followed::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
+use super::{Archive, CHANGES, FULL, instalments};
 use crate::backup::file::{Contents, milestone_of};
 use crate::backup::format::Milestone;
-use crate::backup::save;
-use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
-use crate::feed::{Position, policy};
-use harbor_core::ObjectId;
-use harbor_core::feed::{FeedPage, FeedRefusal, FeedTopic};
-use serde::{Deserialize, Serialize};
+use crate::feed::Position;
+use harbor_core::feed::{FeedPage, FeedRefusal};
 use std::fs::{self, File};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
@@ -22,12 +18,8 @@ use std::time::{Duration, Instant};
 
 /// A file of changes is ended at this size, so that old ones can be deleted.
 const FILE_BYTES: u64 = 64 << 20;
-/// Each page costs two syncs. So after one that is smaller than this, it lets commits gather for a while.
-pub(super) const LARGE_PAGE_BYTES: u64 = 256 << 10;
-pub(super) const PAGE_INTERVAL: Duration = Duration::from_millis(100);
 /// How often it asks for the present position, by which it knows that it lacks no commit before some time. That takes an epoch.
 const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
-pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A full backup has this name until its position is known.
 const UNNAMED: &str = "next.backup";
 
@@ -53,30 +45,6 @@ pub enum FollowingNews {
     Gap(Milestone),
     /// The cluster does not answer, or has broken off a full backup, for this reason. It tries again.
     Waiting(String),
-}
-
-/// The cluster that is followed. Any [`Error::BackupInterrupted`] is worth another try.
-pub(crate) trait Followed: Sync {
-    fn keep_patches(&self) -> Result<()>;
-
-    /// Without a position, it has only the present one.
-    fn page(&self, after: Option<Position>) -> Result<PatchPage>;
-
-    fn save(&self, file: &Path) -> Result<Contents>;
-
-    /// Hands `sink` a backup of the objects from the `first` id on, as far as it gets.
-    fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
-
-    /// Takes one id out of the policy's interrupted backups, and puts another in.
-    fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> Result<()>;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PatchPage {
-    pub(super) page: FeedPage,
-    /// Just before it was asked for.
-    unix_millis: i64,
-    pub(super) id_keys: [[u8; 16]; 2],
 }
 
 /// The part that fetches the changes.
@@ -229,7 +197,7 @@ fn save_full(
 ) -> Result<(Milestone, Contents)> {
     let (unnamed, cannot_change) =
         (dir.join(UNNAMED), || Error::io(format!("cannot change {}", dir.display())));
-    let contents = cluster.save(&unnamed)?;
+    let contents = instalments::save(cluster, &unnamed, |_| {}).map_err(|error| cluster.passing(error))?;
     let mut archive = Archive::open(dir)?;
     let taken = milestone_of(&unnamed)?.ok_or_else(|| archive.unusable("its new backup has no position"))?;
     let named = fs::rename(&unnamed, archive.path(taken.position, FULL));
@@ -243,48 +211,4 @@ fn save_full(
         old.try_for_each(fs::remove_file).map_err(cannot_change())?;
     }
     Ok((taken, contents))
-}
-
-impl PatchPage {
-    /// It waits about a second for a commit.
-    pub async fn ask(harbor: &Harbor, after: Option<Position>) -> Result<PatchPage> {
-        let (unix_millis, id_keys) = (unix_millis(), harbor.runtime().hasher.keys());
-        let page = harbor.ask_feed(FeedTopic::Patches, after, usize::MAX)?.await?;
-        Ok(PatchPage { page, unix_millis, id_keys })
-    }
-}
-
-impl Followed for Harbor {
-    fn keep_patches(&self) -> Result<()> {
-        policy::change(self, |policy| policy.keeps_patches = true).map(drop)
-    }
-
-    fn page(&self, after: Option<Position>) -> Result<PatchPage> {
-        pollster::block_on(PatchPage::ask(self, after)).map_err(|error| passing(self, error))
-    }
-
-    fn save(&self, file: &Path) -> Result<Contents> {
-        save::save(self, file, |_| {}).map_err(|error| passing(self, error))
-    }
-
-    fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let written = save::write(self, first, |bytes| sink(&bytes));
-        written
-            .map_err(|error| if matches!(error, Error::SnapshotLost) { passing(self, error) } else { error })
-    }
-
-    fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> Result<()> {
-        policy::change(self, |policy| policy::swap_lease(policy, old, new)).map(drop)
-    }
-}
-
-fn passing(harbor: &Harbor, error: Error) -> Error {
-    match error {
-        Error::Failed(_) | Error::SnapshotLost | Error::Restoring
-            if !harbor.runtime().inbox.is_draining() =>
-        {
-            Error::BackupInterrupted(error.to_string())
-        }
-        lasting => lasting,
-    }
 }

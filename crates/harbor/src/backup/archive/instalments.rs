@@ -3,9 +3,9 @@
 //! A snapshot ends with its view. So a backup that has been interrupted takes the rest in *instalments*: each is a new snapshot,
 //! from the id at which the last broke off. Meanwhile it fetches the patches, which bring the earlier ones up to the last one's state.
 
-use super::follower::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
+use super::followed::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
 use super::replay::{patched, patches};
-use crate::api::Entry;
+use crate::api::{Entry, Harbor};
 use crate::backup::draft::Draft;
 use crate::backup::file::{Contents, Reader, milestone_of};
 use crate::backup::format::Milestone;
@@ -14,22 +14,23 @@ use crate::config::random_bytes;
 use crate::encoding::keys::Hasher;
 use crate::encoding::marker::MARKER;
 use crate::error::{Error, Result};
-use crate::feed::Position;
+use crate::feed::{Position, policy};
 use harbor_core::ObjectId;
 use harbor_core::feed::{FeedPage, NotedCommit};
+use harbor_core::views::View;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 /// The root ends the leases that it finds in a view of this age: their backups have been killed.
-pub(crate) const LEASE_TERM: Duration = Duration::from_mins(20);
+const LEASE_TERM: Duration = Duration::from_mins(20);
 const CANNOT_KEEP: &str = "cannot keep a backup's instalments beside its file";
 
 /// While it is held, the cluster keeps patches.
-pub(crate) struct PatchLease<'a> {
+struct PatchLease<'a> {
     cluster: &'a dyn Followed,
     held: Option<(u64, Instant)>,
 }
@@ -42,13 +43,23 @@ struct Instalment {
     end: Option<ObjectId>,
 }
 
+impl Harbor {
+    /// For the root of a view that has lasted so long. A backup that lives renews its lease, which ends the view.
+    pub(crate) fn end_stale_leases(&self, view: &View, lasted: Duration) {
+        let leases = &view.feed.policy.interrupted_backups;
+        if !leases.is_empty() && lasted > LEASE_TERM {
+            _ = policy::change(self, |it| it.interrupted_backups.retain(|id| !leases.contains(id)));
+        }
+    }
+}
+
 impl<'a> PatchLease<'a> {
-    pub fn new(cluster: &'a dyn Followed) -> PatchLease<'a> {
+    fn new(cluster: &'a dyn Followed) -> PatchLease<'a> {
         PatchLease { cluster, held: None }
     }
 
     /// To take or renew it changes the view.
-    pub fn hold(&mut self) -> Result<()> {
+    fn hold(&mut self) -> Result<()> {
         let old = self.held.filter(|_| self.is_due()).map(|(id, _)| id);
         self.held.take_if(|_| old.is_some());
         let (id, _) = *self.held.get_or_insert_with(|| (u64::from_le_bytes(random_bytes()), Instant::now()));
@@ -66,7 +77,25 @@ impl Drop for PatchLease<'_> {
     }
 }
 
-pub(crate) fn save(cluster: &dyn Followed, lease: &mut PatchLease, mut draft: Draft) -> Result<Contents> {
+/// `starts_over` is told why.
+pub(crate) fn save(cluster: &dyn Followed, file: &Path, starts_over: impl Fn(&str)) -> Result<Contents> {
+    let at_once = |mut draft: Draft| {
+        cluster.download(ObjectId(0), &mut |bytes| draft.append(bytes)).and_then(|()| draft.commit())
+    };
+    let (mut outcome, mut lease) = (at_once(Draft::create(file)?), PatchLease::new(cluster));
+    for _ in 1..MAX_ATTEMPTS {
+        let Err(Error::BackupInterrupted(why)) = &outcome else { break };
+        starts_over(why);
+        // A guest gets none.
+        outcome = match (Draft::create(file)?, lease.hold()) {
+            (draft, Ok(())) => in_instalments(cluster, &mut lease, draft),
+            (draft, Err(_)) => at_once(draft),
+        };
+    }
+    outcome
+}
+
+fn in_instalments(cluster: &dyn Followed, lease: &mut PatchLease, mut draft: Draft) -> Result<Contents> {
     let PatchPage { page, id_keys, .. } = cluster.page(None)?;
     let FeedPage::Commits { next: start, .. } = page else { unreachable!("the present is never refused") };
     let (hasher, spool, goal) = (Hasher::with_keys(id_keys), draft.scratch()?, OnceLock::new());
@@ -221,8 +250,7 @@ fn path_of(unnamed: &File) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Harbor, Queue};
-    use std::path::Path;
+    use crate::Queue;
     use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
     const KEYS: u32 = 30_000;
@@ -237,10 +265,6 @@ mod tests {
 
         fn page(&self, after: Option<Position>) -> Result<PatchPage> {
             Followed::page(&self.0, after)
-        }
-
-        fn save(&self, file: &Path) -> Result<Contents> {
-            crate::backup::save::save(self, file, |_| {})
         }
 
         fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
@@ -276,7 +300,7 @@ mod tests {
                 .unwrap();
         }
         let cluster = Restless(node.clone(), 0.into());
-        cluster.save(&file).unwrap();
+        save(&cluster, &file, |_| {}).unwrap();
         assert!(cluster.1.into_inner() as usize > MAX_ATTEMPTS);
         let sorted = |pages: &mut dyn Iterator<Item = Result<Vec<Entry>>>| {
             let mut entries = Vec::from_iter(pages.flat_map(Result::unwrap));
@@ -284,6 +308,13 @@ mod tests {
             entries
         };
         assert!(sorted(&mut Reader::open(&file).unwrap()) == sorted(&mut node.admin().backup()));
-        assert!(!node.admin().feed_policy().unwrap().has_patches());
+        let has_patches = || node.admin().feed_policy().unwrap().has_patches();
+        assert!(!has_patches());
+
+        node.swap_lease(None, Some(7)).unwrap();
+        for (lasted, keeps_them) in [(LEASE_TERM, true), (2 * LEASE_TERM, false)] {
+            node.end_stale_leases(&node.runtime().view().unwrap(), lasted);
+            assert_eq!(has_patches(), keeps_them);
+        }
     }
 }

@@ -9,6 +9,7 @@
 //! `journal/restoring-to-a-moment.md` has the reasons.
 
 mod changes;
+pub(crate) mod followed;
 pub(crate) mod follower;
 pub(crate) mod instalments;
 mod point;

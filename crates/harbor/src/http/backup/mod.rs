@@ -8,7 +8,7 @@ mod save;
 
 pub(crate) use restore::take_step;
 pub use restore::{abort_restore, restore};
-pub use save::{SaveProgress, save, save_tables};
+pub use save::save_tables;
 pub(crate) use save::{download, stream, stream_from, stream_tables};
 
 use crate::NodeId;

@@ -1,8 +1,7 @@
 //! Taking a backup: the command's end, and the node's.
 
 use super::{TIMEOUT, await_serving_node};
-use crate::backup::{Contents, Draft, tables};
-use crate::http::following::Remote;
+use crate::backup::{Draft, tables};
 use crate::http::{Client, NoAuthority};
 use crate::{Error, Harbor, NodeId};
 use anyhow::{Result, anyhow, bail};
@@ -12,22 +11,6 @@ use http_body_util::{BodyExt, Channel};
 use std::path::Path;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
-
-pub enum SaveProgress<'a> {
-    /// So many more bytes have come.
-    Received(u64),
-    /// For this reason.
-    StartingOver(&'a str),
-}
-
-/// As [`Admin::save_backup`](crate::Admin::save_backup). It blocks.
-pub fn save(client: &Client, file: &Path, progress: impl Fn(SaveProgress) + Sync) -> Result<Contents> {
-    // A short wait: more likely than not, the cluster is simply down.
-    crate::http::runtime()?.block_on(await_serving_node(client, TIMEOUT / 6))?;
-    let received = |bytes| progress(SaveProgress::Received(bytes));
-    let cluster = Remote::new(client, &received);
-    Ok(crate::backup::save::save(&cluster, file, |why| progress(SaveProgress::StartingOver(why)))?)
-}
 
 /// Through any node.
 pub(crate) async fn download(
@@ -75,7 +58,7 @@ async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> 
     })
 }
 
-/// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
+/// The node's end of [`download`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
 pub(crate) fn stream(harbor: Harbor, first: ObjectId, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
     stream_from(move |sink| {
         let _permit = permit;

@@ -1,7 +1,7 @@
 //! Everything that the HTTP port serves, and to whom.
 
 use super::{AuthState, Endpoint, TIMEOUT, page};
-use crate::backup::archive::follower::PatchPage;
+use crate::backup::archive::followed::PatchPage;
 use crate::http::access::{
     Access, CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, check_format, digest_of, new_challenge,
 };
