@@ -12,7 +12,7 @@ built=${CARGO_TARGET_DIR:-target}/release
 status=0
 "$built/harbor-audit" local || status=$?
 "$built/harbor-audit" local --hard --nodes 3,4,5,9 --harbor "$built/examples/library_node" \
-    --clients 8 --library 2 --queues 2 --wide 1 --long 1 --quitters 2 --repeaters 2 --arrivals 30 || status=$?
+    --clients 8 --library 2 --loaders 1 --queues 2 --wide 1 --long 1 --quitters 2 --repeaters 2 --arrivals 30 || status=$?
 "$built/harbor-audit" local --nodes 5,24 --tick-ms 5 --clients 120 --queues 2 || status=$?
 "$built/harbor-audit" local --nodes 5,24 --tick-ms 5 --clients 120 --stores || status=$?
 "$built/harbor-audit" local --nodes 5 --streams 2 || status=$?

@@ -112,6 +112,13 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
             .violations
             .push(Promise::CommitsOnceFaultsStop.broken("the library committed nothing".into()));
     }
+    if plan.clients.loaders > 0 {
+        let loads = load.bulk_loads.into_inner();
+        eprintln!("{loads} tables were loaded, and read whole.");
+        verdict
+            .violations
+            .extend((loads == 0).then(|| Promise::CommitsOnceFaultsStop.broken("no load has ended".into())));
+    }
     for counter in unmet {
         verdict
             .violations

@@ -104,6 +104,12 @@ fn serve_all(harbor: &Harbor, listener: &TcpListener) {
 fn serve(harbor: &Harbor, mut client: &TcpStream) -> Result<()> {
     client.set_nodelay(true)?;
     for line in BufReader::new(client).lines().map_while(Result::ok).filter(|line| line.starts_with('{')) {
+        if let Ok(Bulk { bulk }) = serde_json::from_str(&line) {
+            let reply = load_and_read(harbor, &bulk)
+                .map_or_else(|error| format!("-ERR {error}\r\n"), |()| "+OK\r\n".into());
+            client.write_all(reply.as_bytes())?;
+            continue;
+        }
         let request: Request = serde_json::from_str(&line)?;
         // A token may bring back what another node's run returned.
         let is_fresh = request.token.is_none();
@@ -247,6 +253,56 @@ fn add_row(tx: &mut Tx, key: &str, element: &str) -> harbor::Result<()> {
     rows.push((count, Row { element: element.into(), is_last: true }));
     table.extend(tx, &rows)?;
     tx.set(&counter, &(count + 1))
+}
+
+#[derive(Deserialize)]
+struct Bulk {
+    bulk: String,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Account {
+    branch: u32,
+    cents: i64,
+}
+
+/// Loads more rows than a turn can hold, and reads them all while cents move between them. Once a key says that the load has
+/// ended, no run may miss a row, or a cent.
+fn load_and_read(harbor: &Harbor, name: &str) -> harbor::Result<()> {
+    const ROWS: u32 = 60_000;
+    let table = Table::<u32, Account>::new(name).with_index(Index::new("branch", ["branch"]));
+    let (has_ended, moving) = (Object::<bool>::new(format!("{name}:loaded")), table.clone());
+    let move_a_cent = move |tx: &mut Tx, first: u32| {
+        for (key, cents) in [(first, 1), (ROWS - 1 - first, -1)] {
+            let Some(account) = moving.get_for_update(tx, &key)? else {
+                return Err(Error::abort("it is gone"));
+            };
+            moving.insert(tx, &key, &Account { cents: account.cents + cents, ..account })?;
+        }
+        Ok(())
+    };
+    let (read, witness, ended) = (table.clone(), has_ended.clone(), has_ended.clone());
+    let read_all = move |tx: &mut Tx| {
+        if tx.get(&witness)?.is_some() {
+            let rows = read.by("branch").rows(tx)?;
+            let cents: i64 = rows.iter().map(|(_, account)| account.cents).sum();
+            assert_eq!((rows.len(), cents), (ROWS as usize, 0), "the rows of a load, and their cents");
+        }
+        Ok(())
+    };
+    let loaded = harbor.load(&table, (0..ROWS).map(|key| (key, Account { branch: key % 97, cents: 0 })));
+    let outcome = loaded.and_then(|_| harbor.atomically(move |tx| tx.set(&ended, &true))).and_then(|()| {
+        thread::scope(|threads| {
+            let reading = threads.spawn(|| harbor.transaction().reads([&table]).run(read_all));
+            for first in (0..ROWS / 2).step_by(7).take_while(|_| !reading.is_finished()) {
+                let move_a_cent = move_a_cent.clone();
+                _ = harbor.atomically(move |tx| move_a_cent(tx, first));
+            }
+            reading.join().expect("a body's panic is in the log")
+        })
+    });
+    let name = name.to_owned();
+    harbor.atomically(move |tx| tx.delete(&has_ended).and(tx.delete_raw(&name))).and(outcome)
 }
 
 fn copy_of(key: &str) -> Object<LastSeen> {

@@ -45,6 +45,7 @@ pub mod simulation {
     pub use crate::body::handle::{Pause, RunHandle};
     pub use crate::body::run::{Progress, Run};
     pub use crate::body::stack::Stack;
+    pub use crate::collections::load_steps::TableLoad;
     pub use crate::encoding::keys::{Hasher, Names};
 
     /// The body as a transaction runs it, as far as expiry and rights go.

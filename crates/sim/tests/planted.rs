@@ -32,6 +32,7 @@ fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
     };
     let can_show_it = |&seed: &u64| match bug {
         Bug::RerunHostedCall => random::has_procedures(seed),
+        Bug::ReadLongAcrossSnapshots => random::has_long_reads(seed),
         _ => signs != NO_ORDER || random::has_redis_clients(seed),
     };
     let failed = (0..).filter(can_show_it).take(MOST_SEEDS as usize).par_bridge().find_map_any(hunt);
@@ -58,7 +59,7 @@ macro_rules! caught {
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::NeverYield | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
-            | Bug::ReadOnInThePresent | Bug::ReadLongAcrossSnapshots | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
+            | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
             | Bug::KeepNoPatchOfDeletion | Bug::PublishOnSnapshot
             | Bug::SkipStripe | Bug::LeaveOldIndexEntry | Bug::WriteUnseenByLoad | Bug::DeliveryIsNotPending
@@ -92,6 +93,7 @@ caught! {
     keeping_the_owners_of_a_round: KeepOwners,
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_snapshot_at_the_watermark: AnswerAtWatermark => WRONG_SNAPSHOT,
+    reading_long_across_snapshots: ReadLongAcrossSnapshots => WRONG_SNAPSHOT,
     mixing_a_snapshot_with_the_object_table: MixSnapshotWithTable => WRONG_SNAPSHOT,
     answering_a_reader_before_its_epoch_is_durable: AnswerReaderEarly => WRONG_ANSWER,
     answering_a_reader_of_a_former_session: AnswerFormerSession,
@@ -187,10 +189,12 @@ fn the_runs_with_a_stream_catch_its_planted_bug() {
 
 #[test]
 fn the_runs_with_a_table_catch_its_planted_bugs() {
-    for bug in [Bug::SkipStripe, Bug::LeaveOldIndexEntry] {
+    for (bug, mut seeds) in
+        [(Bug::SkipStripe, 300..400), (Bug::LeaveOldIndexEntry, 300..400), (Bug::WriteUnseenByLoad, 400..500)]
+    {
         let run = |seed| random::run(seed, Skew::Collections, |setup| setup.settings.planted = Some(bug));
         let failed =
-            (300..400).find_map(|seed| run(seed).err()).unwrap_or_else(|| panic!("{bug:?} was not caught"));
+            seeds.find_map(|seed| run(seed).err()).unwrap_or_else(|| panic!("{bug:?} was not caught"));
         assert!(failed.message.contains("a table is wrong"), "{failed}");
     }
 }

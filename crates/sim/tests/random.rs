@@ -107,6 +107,11 @@ fn a_stream_and_its_group_stay_whole_and_leave_nothing_under_random_faults() {
 }
 
 #[test]
+fn a_table_that_is_loaded_among_other_writers_agrees_with_its_indexes() {
+    all_pass_from(400, 20, Skew::Collections);
+}
+
+#[test]
 fn nobody_starves_while_clients_keep_coming() {
     all_pass(500, Skew::Arrivals);
 }

@@ -5,6 +5,7 @@ mod client;
 mod codec;
 mod collector;
 mod listeners;
+mod loader;
 mod mirrors;
 mod mix;
 mod queues;
@@ -54,6 +55,8 @@ pub struct Load {
     queues: OnceLock<Vec<Queue>>,
     /// How often every queue has been asked to deliver an item.
     demands: AtomicU32,
+    /// How many tables have been loaded, and read whole.
+    pub bulk_loads: AtomicU32,
 }
 
 #[derive(Debug, Clone, Copy, Default, clap::Args)]
@@ -73,6 +76,9 @@ pub struct Clients {
     /// Further clients, which use the Rust library on the same keys. Needs the example `library_node` as --harbor
     #[arg(long, default_value_t = 0)]
     pub library: usize,
+    /// Further clients, which load tables of 60,000 rows and read them whole. Needs `library_node` too
+    #[arg(long, default_value_t = 0)]
+    pub loaders: usize,
     /// Queues, each with one further client that pushes and up to three that wait in blocking pops
     #[arg(long, default_value_t = 0)]
     pub queues: usize,
@@ -140,6 +146,7 @@ impl Load {
             stopping: AtomicBool::new(false),
             queues: OnceLock::new(),
             demands: AtomicU32::new(0),
+            bulk_loads: AtomicU32::new(0),
         }
     }
 
@@ -205,6 +212,9 @@ impl Load {
             if clients.arrivals > 0 {
                 let client = newcomer();
                 scope.spawn(move || rude::keep_coming(client, clients.arrivals));
+            }
+            for rng in (0..clients.loaders).map(|_| rng.fork()) {
+                scope.spawn(|| loader::keep_loading(self, rng));
             }
             scope.spawn(|| self.probe(rng));
             direct()

@@ -108,6 +108,10 @@ impl LocalMember {
 
     #[inline(never)]
     fn stray(&mut self, cx: &mut Context, id: TxnId, upgrades: bool) {
+        let is_long = self.txns[id].wants().len() >= cx.settings.limits.objects_before_long_read;
+        if is_long && self.begin_long_read(cx, id) {
+            return;
+        }
         let txn = &mut self.txns[id];
         if txn.needs_too_many() {
             let run = txn.run.as_mut().expect("it has stepped");

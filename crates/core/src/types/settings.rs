@@ -289,6 +289,8 @@ pub struct Limits {
     pub window_objects: usize,
     /// A run that discovers objects more often than this goes on in a snapshot.
     pub discoveries_in_turns: u8,
+    /// One that only reads, and discovers more when it has so many objects, becomes a long read before it must.
+    pub objects_before_long_read: usize,
     /// Bodies of one member that may keep threads while they wait for objects. Further ones wait to begin.
     pub paused_bodies: usize,
     /// How many seats one view has for guests: a power of two, and no more than by default.
@@ -387,6 +389,7 @@ impl Default for Limits {
             window_bytes: Limits::USUAL_WINDOW_BYTES,
             window_objects: 32_768,
             discoveries_in_turns: 32,
+            objects_before_long_read: usize::MAX,
             paused_bodies: MAX_PAUSED_BODIES,
             seats: 1 << 14,
             guest_bytes: 128 << 20,

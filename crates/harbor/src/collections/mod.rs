@@ -17,6 +17,8 @@ pub mod fields;
 mod handle;
 mod index_work;
 mod item;
+#[cfg(feature = "simulation")]
+pub(crate) mod load_steps;
 mod map;
 mod queue;
 mod select;

@@ -103,6 +103,11 @@ impl Body for Job {
         }
     }
 
+    fn may_read_long(&self) -> bool {
+        let Job::Work(work) = self else { return self.story().is_some_and(Txn::may_read_long) };
+        work.transaction.writes == 0 && work.quirks.confirms_after.is_none() && !work.quirks.may_publish
+    }
+
     fn within(&self) -> Option<Duration> {
         let Job::Work(work) = self else { return self.story()?.within() };
         let deadline = work.transaction.deadline.filter(|_| !work.quirks.has_no_deadline)?;

@@ -52,6 +52,7 @@ mod twins;
 mod waiting;
 
 pub use chaos::Kind;
+pub use plan::has_long_reads;
 pub use plan::{Severity, Skew};
 pub use redis::{has_redis_clients, has_redis_collections};
 pub use space::wear;

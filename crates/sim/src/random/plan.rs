@@ -128,6 +128,9 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     if seed % 11 == 10 {
         settings.limits.window_objects = 16;
     }
+    if has_long_reads(seed) {
+        settings.limits.objects_before_long_read = 1;
+    }
     // A hub then has room for few values or none, and most objects are hollow.
     if seed % 17 < 2 {
         settings.limits.table_bytes = [0, 1 << 10][(seed % 17) as usize];
@@ -261,4 +264,9 @@ fn limits(rng: &mut Rng) -> Limits {
         segment_bytes: shrink(2, 32, 64) * harbor_core::disk::ALIGN as u64,
         ..usual
     }
+}
+
+/// Whether readers that discover objects become long reads at once.
+pub fn has_long_reads(seed: u64) -> bool {
+    seed % 19 == 18
 }

@@ -56,7 +56,7 @@ impl Large {
             fields: rng.pick(&[40, 100]),
             clients: rng.pick(&[2, 4, 8]),
             has_sorted_set: seed % 500 >= 200,
-            yard: (seed % 500 >= 300).then(|| Yard::new(&mut rng)),
+            yard: (seed % 500 >= 300).then(|| Yard::new(&mut rng, seed % 500 >= 400)),
             streams: if (500..600).contains(&(seed % 1000)) { stream::handles() } else { Vec::new() },
             rng: rng.into(),
             actions: 0.into(),

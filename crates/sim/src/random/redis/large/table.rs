@@ -1,4 +1,5 @@
-//! Clients of one table, through the library's own handles. One drops an index and builds it again meanwhile.
+//! Clients of one table, through the library's own handles. One drops an index and builds it again meanwhile, or empties
+//! the table and loads it.
 //!
 //! The rows are dealt to lanes, and each lane's are also kept under a plain key, which its writers change in the same
 //! transaction. A reader compares its query with those copies. Writers of different lanes share no plain key, so only the
@@ -9,10 +10,10 @@ use crate::random::dice::Dice;
 use fastrand::Rng;
 use harbor::collections::IndexWork;
 use harbor::collections::raw::{Parts, Split};
-use harbor::internal::simulation::begin_table_work;
+use harbor::internal::simulation::{TableLoad, begin_table_work};
 use harbor::{Error, Index, Object, Result, Table, Tx};
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -38,6 +39,9 @@ pub(super) struct Yard {
     handles: Vec<Table<u32, Row>>,
     /// Of an index's building or dropping. Any client may take it, or take it again.
     next_work: RefCell<Option<IndexWork>>,
+    has_loads: bool,
+    /// The others then mostly rest, so that some loads are not interrupted.
+    is_loading: Cell<bool>,
 }
 
 fn lane(number: u32) -> Object<Rows> {
@@ -95,13 +99,17 @@ fn check(
     }
     copies.truncate(limit);
     match if is_backward { select.rev() } else { select }.limit(limit).rows(tx) {
-        Err(Error::Table { .. }) if by == Some("owner") => Ok(()),
+        Err(Error::Table { .. }) if by.is_some_and(|by| by != "seal") && !is_ready(tx, table, by)? => Ok(()),
         found => found.map(|found| assert_eq!(found, copies, "{WRONG_TABLE}: by {by:?}")),
     }
 }
 
+fn is_ready(tx: &mut Tx, table: &Table<u32, Row>, index: Option<&str>) -> Result<bool> {
+    Ok(table.indexes(tx)?.iter().any(|ready| Some(ready.name()) == index))
+}
+
 impl Yard {
-    pub fn new(rng: &mut Rng) -> Yard {
+    pub fn new(rng: &mut Rng, has_loads: bool) -> Yard {
         let mut draw = |index: Index| if rng.bool() { index.rising() } else { index };
         // A field that is named again only makes the entries longer, and so the tree higher.
         let long = ["owner"].into_iter().chain(["at"; 7]);
@@ -113,13 +121,25 @@ impl Yard {
         let indexes =
             Vec::from_iter(indexes.map(&mut draw).into_iter().chain([Index::new("at", ["at"]).rising()]));
         let handle = |_| indexes.iter().cloned().fold(Table::new("yard"), Table::with_index);
-        Yard { handles: (0..3).map(handle).collect(), next_work: RefCell::default() }
+        Yard {
+            handles: (0..3).map(handle).collect(),
+            next_work: RefCell::default(),
+            has_loads,
+            is_loading: false.into(),
+        }
     }
 }
 
 impl Large {
     pub(super) async fn act_on_table(self: &Rc<Large>, yard: &Yard, rng: &mut Rng) {
         let (table, number) = (yard.handles[rng.usize(..yard.handles.len())].clone(), rng.u32(..LANES));
+        if yard.is_loading.get() && !rng.one_in(12) {
+            return;
+        }
+        if yard.has_loads && rng.one_in(12) && !yard.is_loading.replace(true) {
+            self.load_table(table, rng).await;
+            return yard.is_loading.set(false);
+        }
         let count = rng.pick(&[1, 1, 2, 40]);
         let keys = Vec::from_iter((0..count).map(|_| rng.u32(..KEYS / LANES) * LANES + number));
         match rng.u32(..20) {
@@ -132,9 +152,10 @@ impl Large {
             9..12 => {
                 let berth = (self.runtime.now().0 / 200_000) as u32 % BERTHS;
                 let new = Rows::from([(keys[0], Row { berth: Some(berth), ..draw_row(rng) })]);
-                let book = move |tx: &mut Tx| match table.by("berth").equal(berth).count(tx)? {
-                    0 => write(tx, &table, number, &new, &[]),
-                    _ => Ok(()),
+                let book = move |tx: &mut Tx| match table.by("berth").equal(berth).count(tx) {
+                    Ok(0) => write(tx, &table, number, &new, &[]),
+                    Err(Error::Table { .. }) if !is_ready(tx, &table, Some("berth"))? => Ok(()),
+                    taken => taken.map(drop),
                 };
                 self.on_table(rng, book).await;
             }
@@ -158,6 +179,44 @@ impl Large {
                 }
                 yard.next_work.replace(next);
             }
+        }
+    }
+
+    /// A step whose outcome is not known is taken again, as the library's loader does.
+    async fn load_table(self: &Rc<Large>, table: Table<u32, Row>, rng: &mut Rng) -> Option<()> {
+        let emptied = table.clone();
+        let begin = move |tx: &mut Tx| {
+            (0..LANES).try_for_each(|number| tx.delete(&lane(number)).map(drop))?;
+            tx.delete_raw("yard").and_then(|_| TableLoad::begin(tx, &emptied))
+        };
+        let mut load = self.twice_on_table(rng, begin).await?;
+        for number in 0..LANES / 2 {
+            let keys = (number..KEYS).step_by(LANES as usize);
+            let (rows, table) =
+                (Vec::from_iter(keys.map(|key| (key, Row { seal: None, ..draw_row(rng) }))), table.clone());
+            let add = move |tx: &mut Tx| {
+                let mut copies = tx.get(&lane(number))?.unwrap_or_default();
+                copies.extend(rows.clone());
+                tx.set(&lane(number), &copies).and_then(|()| load.add(tx, &table, &rows))
+            };
+            load = self.twice_on_table(rng, add).await?;
+        }
+        let (filled, ended) = (table.clone(), table.clone());
+        let load = self.twice_on_table(rng, move |tx| load.add_entries(tx, &filled)).await?;
+        if self.twice_on_table(rng, move |tx| load.end(tx, &ended)).await? {
+            self.rare.borrow_mut().push("tables: a load ends with its indexes ready");
+        }
+        self.on_table(rng, move |tx| check(tx, &table, Some("at"), 0, usize::MAX, false)).await
+    }
+
+    async fn twice_on_table<T: Send + 'static>(
+        self: &Rc<Large>,
+        rng: &mut Rng,
+        body: impl Fn(&mut Tx) -> Result<T> + Clone + Send + Sync + 'static,
+    ) -> Option<T> {
+        match self.on_table(rng, body.clone()).await {
+            None => self.on_table(rng, body).await,
+            done => done,
         }
     }
 
