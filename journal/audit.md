@@ -81,6 +81,7 @@ So do six kinds of client, so that every old seed keeps its load.
 | `--lockers` | Watch only a key that comes and goes |
 | `--large` | Write 15 MB at a time |
 | `--library` | Use typed values, deadlines, undeclared bodies and procedures on the Redis clients' keys. They need nodes that embed the library: `--harbor target/release/examples/library_node` |
+| `--loaders` | Load a table of 60,000 rows, and read all of it at once while others write. They need such nodes too |
 | `--queues` | Wait in blocking pops, on lists and sorted sets |
 | `--streams` | Add to streams, follow them, and work them off in a group, with claims. [What is checked](streams.md#how-we-know) |
 | `--collectors` | Share a hash, a set, a sorted set and lists, each of up to some hundred objects |

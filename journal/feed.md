@@ -13,7 +13,7 @@ The log has every write, but not what a reader needs. It names objects and not k
 |---|---|
 | A queue that writers push to | The trial above |
 | A ring at each home, of the writes that it applies | Costs the log nothing. But it has no transactions or keys, and is lost with a home and its standby |
-| **Chunks, as objects in the records' own epoch** | A watched write is logged twice. Durability, standbys, checkpoints, rebuilding and resizing come with no new code, and a chunk survives exactly if its records do |
+| **Chunks, as objects in the records' own epoch** | A watched write is in the log twice, but [its value only once](#each-value-is-logged-once). Durability, standbys, checkpoints, rebuilding and resizing come with no new code, and a chunk survives exactly if its records do |
 
 **Notes are derived, not collected.** The design had each collection report its edits as it made them. Instead, `body/describe.rs` compares the objects that a transaction found with those that it leaves, and `tree/diff/` does so for parts.
 So a savepoint, a failed Redis command, a procedure at a hub, the sweeper and any writer yet to be written are all right, with no hook to forget. A body need not know what is watched, so a watch cannot race with it.
@@ -34,6 +34,7 @@ A note has a subject, which is a name, everything or unknown; or [a channel](mes
 
 ## What it costs
 While nothing is watched, a record costs one test of an empty list, and one for a message. Stamps travel in a field that objects had already.
+By count, it is then one byte in each record on the wire, no byte in the log, no message, and no call of the describer, which a test in the simulator forbids. The main job was not timed with the feed's code taken out.
 In a trial of the design with every `SET` watched, the log took twice the bytes, and the nodes 9 to 29% more processor time.
 
 The builds below are release builds without link-time optimization, on 32 cores where other builds were paused, unless the text says otherwise.
@@ -59,11 +60,22 @@ The aim of 10 ms holds in nine runs of nine. A tenth, with a million deliveries 
 | 600 | 75,000 | 51; 100 | 88; 369 | d4e025d9. No backlog. The reader printed 97 MB a second |
 | 600 | 112,500 | 5,017; 7,113 | 7,528; 9,611 | The same feed, before hubs served a share of their cell at each look. **It committed about 77,000 a second** |
 
-**The aim of three quarters of the rate is missed. Half holds.** Nothing between was measured.
-
-The cores were not the limit: 23% were idle, and describing took 0.4% of the samples. An epoch took 200 ms to be durable. A whole run cannot hold three quarters on this disk in any case.
+Then only half the rate held. The cores were not the limit: 23% were idle, and describing took 0.4% of the samples. An epoch took 200 ms to be durable. A whole run cannot hold three quarters on this disk in any case.
 The job writes [370 MB a second](where-the-time-goes.md), and notes are a little larger than their writes. So three quarters need about 590, of a disk that gives 520. That allows two thirds.
-The cure would be to log a value once: a piece could refer to the writes in its own block, and be made whole when that is decoded. It was not built.
+
+### Each value is logged once
+| Option | Verdict |
+|---|---|
+| A piece refers to the writes in its block | A block keeps only an epoch's last write of each object, and a piece needs them all |
+| Compress the block with a library | LZ4 looks back only 64 KiB, and a write may be a megabyte from its note. We did not try a wider one |
+| Notes that name their writes | Every reader and home would have to join them, and patches would need their own way |
+| **A write refers to the piece** | Such an *echo* exists only in the block, so only its decoder knows of it. Repeats are found by their bytes, which serves patches too (`log/echoes.rs`) |
+
+In the simulator, a commit of four values of 160 bytes writes 7,159 bytes to five disks with nothing watched, and 9,523 with all watched. A test holds it to that.
+
+**Three quarters of the rate now hold.** With thin link-time optimization, and otherwise as above, 600 nodes committed all of 112,500 a second, at a p50 of 44 ms and a p99 of 71, with no backlog, and verified.
+The reader took 2 GB of lines, whose age was 85 ms at the median and 328 at p99. The disk took about 620 MB a second, new segments included. That is one run.
+It had the other gains of the days between too, such as steady hubs, so **we cannot say how much is the echoes' own.**
 
 ### What made readers faster
 These came together, and were not timed apart.

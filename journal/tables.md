@@ -121,6 +121,20 @@ Seconds for the 320,000 rows, on five nodes of the development profile, each in 
 **So the whole yard is about level with Redis, and not below it.** The stacks cost Python's thread some 3 s. A list of scalars now skips the check that it reads back equal, which cut the process's time from 11 s to 7.9 to 10.9.
 At a load of 130 to 170 the example then took 16.3, 14.4 and 9.8 s against 8.6 to 8.9, so its gain was not shown. 2 million rows took 55 s, at a load of over 300. An export of the 320,000 took 2.8 s, and one query of them all 6 s in Python.
 
+### With release builds
+The figures above had the development profile against Redis's release. `scripts/bench-yard.py` ran the example's 320,000 rows and 80,000 stacks with thin link-time optimization, three times each in turn, while other builds were paused.
+
+| | Harbor | Against | Share | Aim |
+|---|---|---|---|---|
+| The import, in seconds | 6.9, 7.4, 6.2 | Redis: 9.3, 9.9, 9.4 | 0.75, 0.75, 0.66 | 1 at most |
+| Moves a second, by 64 planners in two processes | 2,209, 1,894, 1,870 | Bare: 7,862, 6,359, 4,971 | **0.28, 0.30, 0.38** | 0.5 |
+| `TABLE.SET`s a second, by 256 Redis clients | 5,183, 5,021, 4,757 | `SET`: 32,547, 29,963, 34,014 | **0.16, 0.17, 0.14** | 0.25 |
+| A range of 100 by `TABLE.RANGE`, mean in ms | 4.6, 4.4, 4.3 | | | 5 |
+
+Two earlier imports, at a load of 100 from other work, took 1.45 and 0.70 times Redis's.
+**A move misses its aim by more than before,** since the bare one gains more from the build. It makes four trips where that makes two. The profile of a planner's process is flat: the kernel, Python and the library have about a quarter each.
+Redis's commands split a leaf at once, and do not put that off. We did not find out whether that is why their inserts fall short.
+
 ## Large queries
 A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
 
@@ -138,7 +152,7 @@ The library cannot know how many rows fit in a piece. So the member cuts each re
 A run that comes to write after all begins once more as an ordinary one, since the data may have shrunk, and only that way is a refusal a true read.
 Redis's bodies are left out, for their memory is the node's.
 
-A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. The random runs have none: one needs 64 MiB of values.
+A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. A true one needs 64 MiB of values, so in one random run of 19 a reader becomes long at its first discovery.
 
 A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
 
@@ -147,6 +161,7 @@ Python's `snapshot` has the items of collections. Their parts do not have the pr
 ## How we know
 - A model test runs writes, batches, all forms of query, a drop and a build of an index, copies and the collector against a `BTreeMap`, through stale hints, with splits that come late or never.
 - `harbor sim --collections` has a table in seeds 300 to 499 of each 500. Its clients keep copies of the rows under plain keys, race for a free berth and for unique seals, and rebuild an index, under the usual faults. No part may be left.
-- Another runs loads among other writers, backfills, repeated batches and lost disks. It catches a planted writer that does not end the load. Loads are not in the simulator.
+- Another runs loads among other writers, backfills, repeated batches and lost disks. It catches a planted writer that does not end the load.
+- In seeds 400 to 499 of each 500, the simulator's clients also empty the table and load it, among the other writers. The audit's `--loaders` load 60,000 rows, and read them all at once while cents move between them.
 - The first two catch two planted bugs: a range that skips a stripe, and a row that keeps its old entry.
 - In the audit, each body of the library that declares nothing also keeps a table with two indexes, and checks it against a plain key. No bug is planted there.

@@ -1,4 +1,4 @@
-//! A bound on the bytes that a member has written and that are not yet durable: a window, or less if the log's [`Depth`] is.
+//! A bound on the bytes that a member has written and that are not yet durable: a window, or less if the log's [`PathDepth`] is.
 //!
 //! Nobody knows what a body will write until it has run. If the budget is spent by then, the transaction waits here for a
 //! share. A *holder*, whose body has kept to its declared objects, waits with them, so that no rival costs it its run. Any
@@ -10,7 +10,7 @@
 //! without room if none of them has a record out.
 
 use super::FairLine;
-use crate::link::Depth;
+use crate::link::PathDepth;
 use crate::table::Map;
 use crate::types::Time;
 use crate::types::client::TxnId;
@@ -21,9 +21,9 @@ const WAITING_WINDOWS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Budget {
-    shares: Map<TxnId, Share>,
+    shares: Map<TxnId, BudgetShare>,
     spent: usize,
-    depth: Depth,
+    depth: PathDepth,
     /// The two lines get as many bytes, so that a long one of sleepers keeps no objects held.
     holders: Line,
     sleepers: Line,
@@ -31,7 +31,7 @@ pub(crate) struct Budget {
     holders_lead: isize,
 }
 
-struct Share {
+struct BudgetShare {
     bytes: usize,
     /// When it was last taken, and the bytes of the others then.
     since: Time,
@@ -129,7 +129,7 @@ impl Budget {
     #[inline]
     pub fn note_durable(&mut self, now: Time, limits: &Limits, txn: TxnId) {
         if !self.shares.is_empty()
-            && let Some(&Share { bytes, since, ahead }) = self.shares.get(&txn)
+            && let Some(&BudgetShare { bytes, since, ahead }) = self.shares.get(&txn)
         {
             self.depth.note_trip(limits.window_bytes, ahead, bytes, now - since);
         }
@@ -152,7 +152,7 @@ impl Budget {
 
     fn take(&mut self, now: Time, txn: TxnId, bytes: usize) {
         self.release(txn);
-        self.shares.insert(txn, Share { bytes, since: now, ahead: self.spent });
+        self.shares.insert(txn, BudgetShare { bytes, since: now, ahead: self.spent });
         self.spent += bytes;
     }
 

@@ -9,14 +9,14 @@ use std::time::Duration;
 const LEAST_PART: usize = 16;
 
 #[derive(Default)]
-pub(crate) struct Depth {
+pub(crate) struct PathDepth {
     /// By how much it is less than a window. A path that has shown no queue gets all of one.
     cut_bytes: u32,
     /// Zero until something has been timed.
     shortest_us: u32,
 }
 
-impl Depth {
+impl PathDepth {
     /// Any room is room for one more, however large.
     pub fn has_room(&self, window_bytes: usize, under_way: usize) -> bool {
         under_way + (self.cut_bytes as usize) < window_bytes
@@ -47,8 +47,9 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     /// The mebibytes under way in the end, on a path that takes a millisecond for each.
-    fn settle(depth: &mut Depth, round_trip_ms: usize) -> usize {
-        let under_way = |depth: &Depth| (1..).find(|count| !depth.has_room(16 * MIB, count * MIB)).unwrap();
+    fn settle(depth: &mut PathDepth, round_trip_ms: usize) -> usize {
+        let under_way =
+            |depth: &PathDepth| (1..).find(|count| !depth.has_room(16 * MIB, count * MIB)).unwrap();
         for _ in 0..100 {
             let count = under_way(depth);
             let took = Duration::from_millis(count.max(round_trip_ms) as u64);
@@ -59,7 +60,7 @@ mod tests {
 
     #[test]
     fn a_path_is_kept_full_and_no_more_though_its_round_trip_changes() {
-        let mut depth = Depth::default();
+        let mut depth = PathDepth::default();
         depth.note_trip(16 * MIB, 0, MIB, Duration::from_millis(2));
         assert!((2..=4).contains(&settle(&mut depth, 2)));
         assert!(settle(&mut depth, 80) >= 15);

@@ -8,7 +8,7 @@
 //! such a link may be behind all that, so its delay is no sign of a failure. On a narrow line one packet alone
 //! takes that long. The driver then tells of its bytes as they come, and the receiver tells the sender.
 
-use super::depth::Depth;
+use super::depth::PathDepth;
 use crate::types::packet::{Body, Packet, Signal};
 use crate::types::settings::Limits;
 use crate::types::{Effect, Incarnation, NodeId, Time};
@@ -35,7 +35,7 @@ pub(super) struct LinkCredit {
     pub narrow_at: Time,
     /// When the link was last busy, either way.
     pub busy_at: Time,
-    depth: Depth,
+    depth: PathDepth,
     timed: Option<TimedMark>,
 }
 

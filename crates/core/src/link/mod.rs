@@ -39,7 +39,7 @@ mod trials;
 mod trickle;
 
 pub(crate) use context::LinkContext;
-pub(crate) use depth::Depth;
+pub(crate) use depth::PathDepth;
 pub(crate) use health::LinkSpeed;
 pub(crate) use outbox::Outbox;
 pub(crate) use proofs::HeardHeartbeats;

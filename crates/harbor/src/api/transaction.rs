@@ -376,10 +376,10 @@ impl<'a> Transaction<'a> {
                     let result = tx.with_patience(waits_until, hidden + late, &body);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
-                    if is_alerted() && !check_marker(tx).map(|marker| tx.has_heeded(marker))? {
+                    if is_alerted() && !check_marker(tx).map(|marker| has_heeded(tx, marker))? {
                         return tx.start_over();
                     }
-                    tx.check_wall()?;
+                    tx.walled.as_deref().map_or(Ok(()), Walled::check)?;
                     let value = result?;
                     tx.check_written_bytes()?;
                     if let Some(splits) = tx.later_splits.take().filter(|splits| !splits.is_empty()) {
@@ -402,6 +402,12 @@ impl<'a> Transaction<'a> {
             None => submission,
         });
     }
+}
+
+/// Whether the run has kept to this marker, or to the lack of one.
+fn has_heeded(tx: &Tx, marker: Option<Marker>) -> bool {
+    marker.filter(Marker::is_flush) == tx.flush
+        && marker.and_then(|it| it.wall) == tx.walled.as_ref().map(|it| it.wall)
 }
 
 /// For a body that is about to end, and so may not submit. They queue behind it for its leaves, and may fail.

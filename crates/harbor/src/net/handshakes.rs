@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 pub(super) struct Handshakes {
     /// Apart, so that no flood of callers holds up this node's own calls.
-    accepted: tls::Handshakes,
-    dialled: tls::Handshakes,
+    accepted: tls::HandshakeThreads,
+    dialled: tls::HandshakeThreads,
     /// The tokens of the connections whose steps are done.
     done: Arc<(Mutex<Vec<u64>>, EventFd)>,
 }
@@ -23,7 +23,7 @@ impl Handshakes {
     pub fn new(epoll: &Epoll, token: u64) -> io::Result<Handshakes> {
         let signal = EventFd::new()?;
         epoll.add(&signal, token, EACH_SIGNAL)?;
-        let pool = || tls::Handshakes::new(2);
+        let pool = || tls::HandshakeThreads::new(2);
         Ok(Handshakes { accepted: pool(), dialled: pool(), done: Arc::new((Mutex::default(), signal)) })
     }
 

@@ -19,14 +19,14 @@ pub(crate) struct SpareTask {
     number: u64,
 }
 
-type Task = Box<dyn FnOnce() + Send>;
+type PoolTask = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 struct PoolState {
     /// Each user of a pool bounds how many tasks it has outstanding.
-    tasks: VecDeque<Task>,
+    tasks: VecDeque<PoolTask>,
     /// They run while there is no other, the newest first.
-    spare: BTreeMap<u64, Task>,
+    spare: BTreeMap<u64, PoolTask>,
     last_spare: u64,
     threads: usize,
     idle: usize,
@@ -77,7 +77,7 @@ impl PoolState {
         self.tasks.len() + self.spare.len()
     }
 
-    fn next(&mut self) -> Option<Task> {
+    fn next(&mut self) -> Option<PoolTask> {
         self.tasks.pop_front().or_else(|| Some(self.spare.pop_last()?.1))
     }
 }

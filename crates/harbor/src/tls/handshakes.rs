@@ -15,17 +15,17 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-pub struct Handshakes(BlockingPool);
+pub struct HandshakeThreads(BlockingPool);
 
 /// TLS for a port that runs on Tokio.
 pub(crate) struct Acceptor {
     config: Arc<ServerConfig>,
-    handshakes: Handshakes,
+    handshakes: HandshakeThreads,
 }
 
-impl Handshakes {
-    pub fn new(threads: usize) -> Handshakes {
-        Handshakes(BlockingPool::new("harbor-tls", threads))
+impl HandshakeThreads {
+    pub fn new(threads: usize) -> HandshakeThreads {
+        HandshakeThreads(BlockingPool::new("harbor-tls", threads))
     }
 
     /// A hello's `step` is forgotten as soon as what this returns is dropped.
@@ -62,7 +62,7 @@ impl Handshakes {
 
 impl Acceptor {
     pub fn new(config: Arc<ServerConfig>) -> Acceptor {
-        Acceptor { config, handshakes: Handshakes::new(1) }
+        Acceptor { config, handshakes: HandshakeThreads::new(1) }
     }
 
     /// What follows the hello costs little, since these ports' callers show no certificates.

@@ -11,7 +11,7 @@ mod verifier;
 
 pub(crate) use handshakes::{Acceptor, awaits_hello};
 #[doc(hidden)]
-pub use handshakes::{Handshakes, has_left};
+pub use handshakes::{HandshakeThreads, has_left};
 pub use rustls;
 pub(crate) use signatures::Signatures;
 

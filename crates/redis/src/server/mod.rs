@@ -15,7 +15,7 @@ use crate::limits;
 use crate::session::Service;
 use connection::Connection;
 use futures_lite::FutureExt;
-use harbor::tls::Handshakes;
+use harbor::tls::HandshakeThreads;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
 use loops::Loops;
@@ -45,7 +45,7 @@ pub struct Server {
 /// What all connections use.
 struct Shared {
     service: Arc<Service>,
-    tls: Option<(Arc<ServerConfig>, Handshakes)>,
+    tls: Option<(Arc<ServerConfig>, HandshakeThreads)>,
     buffers: Arc<Buffers>,
     /// Apart, so that those who have not logged in can take nothing from those who have.
     strangers_buffers: Arc<Pool>,
@@ -74,7 +74,8 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
     config.check_port(harbor.id(), "resp", &address.to_string())?;
     let shared = Arc::new(Shared {
         service: Service::new(harbor),
-        tls: harbor::tls::acceptor(config, harbor.id())?.map(|tls| (tls, Handshakes::new(HANDSHAKE_THREADS))),
+        tls: harbor::tls::acceptor(config, harbor.id())?
+            .map(|tls| (tls, HandshakeThreads::new(HANDSHAKE_THREADS))),
         buffers: Buffers::new(limits::OWN_BUFFER_BYTES, limits::SHARED_BUFFER_BYTES),
         strangers_buffers: Pool::new(limits::OWN_STRANGER_BYTES, limits::SHARED_STRANGER_BYTES),
     });

@@ -305,7 +305,7 @@ fn no_handshake_is_worked_out_on_a_loop() {
     let client =
         thread::spawn(move || client.write_all(b"PING").and_then(|()| client.flush()).map(|()| client));
     loops::runtime().unwrap().block_on(async {
-        let tls = (acceptor, tls::Handshakes::new(1));
+        let tls = (acceptor, tls::HandshakeThreads::new(1));
         let mut socket = socket::Socket::new(&ours, Some(&tls), &Buffers::new(MIB, MIB)).unwrap();
         let mut input = Vec::new();
         while input != b"PING" {
@@ -341,7 +341,7 @@ fn a_write_is_withdrawn_behind(pings: usize, room: usize, adjust: impl Fn(&TcpLi
     config.tls = Some(harbor::tls::generate(&config, dir.path()).unwrap());
     let (service, tls) = (Service::new(&harbor), harbor::tls::acceptor(&config, harbor.id()).unwrap());
     let (buffers, strangers_buffers) = (Buffers::new(limits::OWN_BUFFER_BYTES, room), Pool::new(MIB, 0));
-    let tls = tls.map(|tls| (tls, Handshakes::new(1)));
+    let tls = tls.map(|tls| (tls, HandshakeThreads::new(1)));
     let shared = Arc::new(Shared { service, tls, buffers, strangers_buffers });
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     adjust(&listener);

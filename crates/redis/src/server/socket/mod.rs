@@ -17,7 +17,7 @@ use crate::limits;
 use backlog::Backlog;
 use futures_lite::future::or;
 use harbor::tls::rustls::{ServerConfig, ServerConnection};
-use harbor::tls::{Handshakes, has_left};
+use harbor::tls::{HandshakeThreads, has_left};
 use rustix::net::sockopt;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -45,7 +45,7 @@ pub struct Socket<'a> {
     events: AsyncFd<BorrowedFd<'a>>,
     may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
-    handshakes: Option<&'a Handshakes>,
+    handshakes: Option<&'a HandshakeThreads>,
     backlog: Backlog,
     unsent: VecDeque<u8>,
     /// A write has failed, so replies are thrown away. What the client has sent still runs.
@@ -68,7 +68,7 @@ pub struct Socket<'a> {
 impl<'a> Socket<'a> {
     pub fn new(
         stream: &'a TcpStream,
-        tls: Option<&'a (Arc<ServerConfig>, Handshakes)>,
+        tls: Option<&'a (Arc<ServerConfig>, HandshakeThreads)>,
         buffers: &Arc<Buffers>,
     ) -> io::Result<Socket<'a>> {
         stream.set_nodelay(true)?;
