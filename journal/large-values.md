@@ -83,12 +83,13 @@ Both excuses were at first without limit, so a role holder with slow links kept 
 They are now 4 ms for each MiB, and the two tests read 25 MB in place of 5. The `MGET`s then ran once more on three hubs, on the same keys and on different ones, at a load of 90. No view ended. The other rows were not run again.
 
 ## Small work beside large
-While 200 clients read values of 900 kB through a node, a small write there took 130 to 380 ms at the median, and up to a second. On another node it took 5. It stood in three queues:
+While 200 clients read values of 900 kB through a node, a small write there took 130 to 380 ms at the median, and up to a second. On another node it took 5. It stood in four queues:
 
 | Where | For how long | The cure |
 |---|---|---|
 | The link from the hub, behind a window of answers | 24 ms for each trip | A path takes half as much again as it moves in its shortest round trip (`link/depth.rs`). The rest waits at the hub |
 | The node's runs, which start oldest first | Until it was older than every reader, who had each waited 400 ms for room | Light runs pass heavy ones, one for each 4 KiB of those |
+| The node's callbacks, which took turns with runs | Until each earlier reader had been answered, one for each large run | They pass heavy runs too |
 | Beside large writes: the log, behind the member's window | 100 ms and more | The same depth, for the member's budget |
 
 The rule is one: **large work waits where small work can pass it.** Work of a few kilobytes needs room too, and had queued behind all 200. So each such line now goes by fair queueing.
@@ -100,7 +101,7 @@ The rule is one: **large work waits where small work can pass it.** Work of a fe
 | A hub's window by the time until a turn ends | One slow body would look like a queue, and shut all large work out |
 | **By the link's own receipts** | They see only the link. For the budget, a record's acknowledgement does the same |
 
-We first mended only the link, and the slowest waits stayed at a second. A trace of the small write then showed the time in its body's stage.
+We first mended only the link, and the slowest waits stayed at a second. A trace of the small write had shown time in its body's stage too. With that mended, it took 70 ms and its trace only 15, which left the callbacks.
 
 FIGURES
 

@@ -59,7 +59,7 @@ pub(super) struct Demand {
     pub is_rationed: bool,
     /// It must not be held up, so it shares nothing, and goes on even if every seat is taken.
     pub has_token: bool,
-    /// So many lighter runs may start before it: see [`Demand::passes_for`].
+    /// So many lighter jobs may begin before it: see [`Demand::passes_for`].
     pub passes: u16,
 }
 
@@ -79,7 +79,7 @@ pub(crate) struct WorkerPool {
     rationed: BTreeMap<RunId, Demand>,
     /// And for other heavy ones.
     heavy: BTreeMap<RunId, Demand>,
-    /// How many light runs have started since the last heavy one.
+    /// How many light jobs have begun since the last heavy one.
     passed: u16,
     /// Runs that have the priority token.
     dedicated: BTreeSet<RunId>,
@@ -245,7 +245,11 @@ impl WorkerPool {
             return self.next_ready(id).map(Job::Run);
         }
         let poller = self.poller.filter(|_| self.turns == Turns::RunIsNext || self.calls.is_empty());
-        let may_start = self.next_unstarted().is_some_and(|(_, demand)| !self.is_handed_out(demand));
+        let next = self.next_unstarted().map(|(_, demand)| demand);
+        // Callbacks are light too. One for each heavy run would never work off a backlog of them.
+        let is_passed = !self.calls.is_empty() && next.is_some_and(|demand| demand.passes > self.passed);
+        self.passed += u16::from(is_passed);
+        let may_start = !is_passed && next.is_some_and(|demand| !self.is_handed_out(demand));
         let run = poller
             .and_then(|id| self.next_ready(id).or_else(|| may_start.then(|| self.take_unstarted(id))?));
         self.turns = match self.turns {
@@ -398,5 +402,19 @@ mod tests {
         }
         let order = std::iter::from_fn(|| pool.next_unstarted().inspect(|&(run, _)| pool.withdraw(run)));
         assert_eq!(Vec::from_iter(order.map(|(run, _)| run.txn.0)), [3, 4, 5, 1, 6, 7, 2]);
+    }
+
+    #[test]
+    fn callbacks_pass_a_heavy_run_but_not_for_ever() {
+        let mut pool =
+            WorkerPool { slots: vec![Worker::default()], poller: Some(0), ..WorkerPool::default() };
+        let [may_keep, will_keep, is_rationed, has_token] = [false; 4];
+        let demand = Demand { shares: true, may_keep, will_keep, is_rationed, has_token, passes: 3 };
+        pool.start(RunId { since: Time(0), txn: TxnId(1), run: 0 }, demand);
+        (0..9).for_each(|_| pool.call(Box::new(|| {})));
+        assert_eq!(
+            std::iter::from_fn(|| pool.next_job()).position(|job| matches!(job, Job::Run(_))),
+            Some(3)
+        );
     }
 }
