@@ -103,7 +103,13 @@ The rule is one: **large work waits where small work can pass it.** Work of a fe
 
 We first mended only the link, and the slowest waits stayed at a second. A trace of the small write had shown time in its body's stage too. With that mended, it took 70 ms and its trace only 15, which left the callbacks.
 
-FIGURES
+| The small write's median and p99, in ms | Before | After | On another node, after |
+|---|--:|--:|--:|
+| Beside 200 readers; a load of 120 from other work, and three runs after | 153, 845 | 22 to 25, 64 to 80 | 5 to 6, 29 to 63 |
+| Beside 200 writers of 900 kB; one run each, other builds paused, before callbacks passed | 649, 1,262 | 14, 80 | 7, 52 |
+
+The readers' rate was the same within the noise. **The writers' fell from 194 a second to 144** in that one pair of runs. In the simulator, a link of 10 MB a second stays full, and a trip takes 22 ms where a window takes 100.
+What is left is a few values on the link for each trip.
 
 ## What we got wrong
 - **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large epoch about a dozen times in one poll,
