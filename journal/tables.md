@@ -152,7 +152,7 @@ The library cannot know how many rows fit in a piece. So the member cuts each re
 A run that comes to write after all begins once more as an ordinary one, since the data may have shrunk, and only that way is a refusal a true read.
 Redis's bodies are left out, for their memory is the node's.
 
-A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. A true one needs 64 MiB of values, so in one random run of 19 a reader becomes long at its first discovery.
+A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. A true one needs 64 MiB of values, so in one random run of 19 a reader becomes long at its first discovery. Those catch that bug too.
 
 A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
 
@@ -162,6 +162,6 @@ Python's `snapshot` has the items of collections. Their parts do not have the pr
 - A model test runs writes, batches, all forms of query, a drop and a build of an index, copies and the collector against a `BTreeMap`, through stale hints, with splits that come late or never.
 - `harbor sim --collections` has a table in seeds 300 to 499 of each 500. Its clients keep copies of the rows under plain keys, race for a free berth and for unique seals, and rebuild an index, under the usual faults. No part may be left.
 - Another runs loads among other writers, backfills, repeated batches and lost disks. It catches a planted writer that does not end the load.
-- In seeds 400 to 499 of each 500, the simulator's clients also empty the table and load it, among the other writers. The audit's `--loaders` load 60,000 rows, and read them all at once while cents move between them.
+- In seeds 400 to 499 of each 500, the simulator's clients also empty the table and load it, among the other writers. They have not been shown to catch that planted writer. The audit's `--loaders` load 60,000 rows, and read them all at once while cents move between them.
 - The first two catch two planted bugs: a range that skips a stripe, and a row that keeps its old entry.
 - In the audit, each body of the library that declares nothing also keeps a table with two indexes, and checks it against a plain key. No bug is planted there.

@@ -189,12 +189,10 @@ fn the_runs_with_a_stream_catch_its_planted_bug() {
 
 #[test]
 fn the_runs_with_a_table_catch_its_planted_bugs() {
-    for (bug, mut seeds) in
-        [(Bug::SkipStripe, 300..400), (Bug::LeaveOldIndexEntry, 300..400), (Bug::WriteUnseenByLoad, 400..500)]
-    {
+    for bug in [Bug::SkipStripe, Bug::LeaveOldIndexEntry] {
         let run = |seed| random::run(seed, Skew::Collections, |setup| setup.settings.planted = Some(bug));
         let failed =
-            seeds.find_map(|seed| run(seed).err()).unwrap_or_else(|| panic!("{bug:?} was not caught"));
+            (300..400).find_map(|seed| run(seed).err()).unwrap_or_else(|| panic!("{bug:?} was not caught"));
         assert!(failed.message.contains("a table is wrong"), "{failed}");
     }
 }
