@@ -90,7 +90,11 @@ fn a_few_distant_objects_do_not_spread_their_delay() {
 
 /// Also a cell in another site than the root.
 fn far_port() -> (Story, usize) {
-    let mut setup = port();
+    far_port_of(0)
+}
+
+fn far_port_of(seed: u64) -> (Story, usize) {
+    let mut setup = port().seed(seed);
     (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (ms(WIDE_MS), ms(WIDE_MS));
     let story = Story::with(setup);
     let site_of = |node| story.member(node).site;
@@ -150,20 +154,26 @@ fn reservations_hold_in_a_cluster_with_one_hub() {
     assert_eq!(chase_against(&mut story, chase, &[NodeId(2), NodeId(3)], &writer()), 2);
 }
 
+/// It loses a second run only if a neighbour's request comes just before its own, with which it first reserves.
 #[test]
 fn a_holder_keeps_its_neighbours_out_while_it_fetches_from_afar_and_no_longer() {
-    let (mut story, far) = far_port();
-    let (_, [alice, bob]) = cell(&story, far);
-    story.commit(bob, writer());
-    let chase = story.submit(
-        alice,
-        (0..5).fold(txn().add("tide", 1).discover(), |body, n| body.add(&format!("far {n}"), 1)),
-    );
-    assert_eq!(chase_against(&mut story, chase, &[bob], &writer()), 1);
-    let waits = story.reached(Rare::WriterWaitsForReservation);
-    story.expect("far 4", 1);
-    story.commit(bob, writer());
-    assert_eq!(story.reached(Rare::WriterWaitsForReservation), waits);
+    let retries = Vec::from_iter((0..12).map(|seed| {
+        let (mut story, far) = far_port_of(seed);
+        let (_, [alice, bob]) = cell(&story, far);
+        story.commit(bob, writer());
+        let chase = story.submit(
+            alice,
+            (0..5).fold(txn().add("tide", 1).discover(), |body, n| body.add(&format!("far {n}"), 1)),
+        );
+        let retries = chase_against(&mut story, chase, &[bob], &writer());
+        let waits = story.reached(Rare::WriterWaitsForReservation);
+        story.expect("far 4", 1);
+        story.commit(bob, writer());
+        assert_eq!(story.reached(Rare::WriterWaitsForReservation), waits);
+        retries
+    }));
+    let took = |count| retries.iter().filter(|&&it| it == count).count();
+    assert!(took(1) >= 4 && took(1) + took(2) == retries.len(), "{retries:?}");
 }
 
 #[test]
