@@ -50,6 +50,22 @@ fn a_cluster_may_be_given_stores_as_it_is_upgraded() {
 }
 
 #[test]
+fn the_data_of_an_older_format_spreads_and_stays_whole() {
+    for name in ["26-seven", "30-changed"] {
+        let (cluster, manifest) = Cluster::old(name);
+        cluster.adjust(|settings| settings.spread_mb = Some(0));
+        cluster.run("cluster up");
+        eventually(|| {
+            let nodes = cluster.nodes();
+            let has_table = |role: &serde_json::Value| role == "home" || role == "deputy";
+            let all_hold = nodes.iter().all(|node| node["roles"].as_array().unwrap().iter().any(has_table));
+            expect(all_hold, || format!("{nodes:?}"))
+        });
+        is_whole(&cluster, &manifest);
+    }
+}
+
+#[test]
 fn a_cluster_that_has_used_every_format_opens_whole() {
     opens_whole("28-upgraded");
 }
