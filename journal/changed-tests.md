@@ -729,3 +729,12 @@ The new test of full disks with stores was changed before it landed. It has 9 no
 | `on_harsh_hosts_the_window_does_not_cap_the_rate` | It ran the ring, and now runs rounds | The same |
 | The unit tests of the ring's batches, of its count between distant sites, and of the window's count of meetings | They went with that code. The tour and the line have their own | |
 | The audit's count of the ring's batches | It counts rounds that take parked requests | The same |
+
+## With spreading
+No second reader has judged these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `bug_1030_...` | It expects the new number of shards at once, and was renamed | That takes no room any more. It still demands a stable view and all the data |
+| `a_cluster_that_has_just_become_even_...` | A third case | A member that has missed writes now fills its gaps, unless the data is small. The small case still demands the rewrite |
+| Five tests of `api/flush.rs` | Four hold transactions up before the flush commits, and one no longer waits for that | Nobody is held up after it |

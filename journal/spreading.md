@@ -41,10 +41,33 @@ The memory limit counts a node's standby tables too, or the middle node of an od
 ## What we got wrong
 - A standby learns only with the next epoch that one is durable. So after a deletion, a hub that counted its standby tables was still full. Three of the first 1,200 random runs showed it. It now applies them up to its own watermark.
 - The leader forgot at each tick whether its own standby tables were warm. So no shard had ever moved while the leader was a standby, which in a small cluster it now mostly is.
+- Only a view of its own moved tables, after a calm. So a client that flushed a database every few seconds kept the data from ever spreading. Its views now move them too.
 
 ## Measured
+Local processes, with their files in memory, on a 32-core machine that others kept at a load of 80 to 200. This design ran as an optimized development build, from before planned views became handovers. One run each, but for the loads.
+The data is 60% values of 1 KB, 20% of 30 bytes, and large lists and hashes. Each node is sent a small write every 10 ms, and the pause is the longest wait of those. A sample of the data was read back after each step, and none was wrong.
+
+| Pause, s | 5 nodes, 1 GB | 9 nodes, 3 GB |
+|---|--:|--:|
+| The load, in which it spreads | 0.26; 0.60 | 0.36; 0.88 |
+| A home is killed | 0.10 | 0.11 |
+| A node is added, and its tables follow | 0.18 | 0.14, by the nodes' logs |
+| A home is removed | 0.15 | 0.29 |
+| A rolling restart, at each node | 0.06 to 0.12, and once 1.03 | |
+| A home and its standby are killed: for the keys of their shards | 1.7 | 6.0 |
+| `FLUSHALL`, which itself took 33 s | 0.06 | |
+
+- A load with no spreading, at b3ee2c13 and 3 GB, paused a write for 0.58 s too.
+- The fullest node held 2.0/N to 2.1/N of the shards after each step. The first home's process stayed at 1.4 GB when it had shed 60% of its tables, and the others took 0.6 with their hubs' objects.
+- In the pause of 1.03 s, a node was stopped just as its tables moved. `/ready` now waits for those moves. That is tested only in the simulator.
+- A cold start of nine nodes with 3 GB answered after 7.5 s, and all were up after 8.5. No home took over 7.0 s of processor time. At b3ee2c13, in a busier quarter of an hour, that was 19.7, 46 and 12.3 s. The gain is from five homes: the table's work for each object is as it was, with a flat profile.
+- Spreading has a price. Five nodes with `spread_mb = 0` and without, three times in turn: a lone `SET` took 1.4 to 2.1 ms against 0.8 to 1.0. A hundred clients made 6,300 to 7,800 `INCR`s a second against 10,000 to 12,700, and on one key 6,200 to 8,300 against 8,400 to 9,700.
+  We do not know how much of that is the further hubs, and how much an update for each of 48 shards in each epoch.
+
+A sixth of the random runs spread their data. Of 5,400 fresh seeds of all kinds in which all did, one failed: its log was over its budget, with 27 KB of data. It passed on the next build, and we did not trace it.
 
 ## What is left
+- A home sends its standby one update for each shard, where one would do.
 - Shards never merge, and a home's standby is cold while it moves.
 - A lost home and standby still cost reading the whole log.
 - With several sites, the homes are in the first half of them.

@@ -178,6 +178,11 @@ impl Reason {
         matches!(self, Reason::Restore | Reason::DeadLinks)
     }
 
+    /// Views that clients ask for may, or a steady stream of them would put off for ever the calm that an improvement waits for.
+    pub(crate) fn may_move_tables(self) -> bool {
+        matches!(self, Reason::Improvement | Reason::Restore | Reason::Feed)
+    }
+
     /// The counter of views assigned for this reason.
     pub(crate) fn rare(self) -> Rare {
         match self {

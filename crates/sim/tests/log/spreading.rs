@@ -73,6 +73,21 @@ fn data_spreads_as_it_grows_and_no_commit_waits_for_a_table() {
 }
 
 #[test]
+fn data_spreads_though_clients_ask_for_a_view_every_second() {
+    let mut story = filled(Setup::new(5));
+    for _ in 0..8 {
+        write_for(&mut story, ms(1000));
+        let view = story.view();
+        let mut policy = view.feed.policy.clone();
+        policy.keep_ms += 1;
+        story.command(view.root, Command::Feed(view.feed.revision + 1, policy));
+    }
+    write_for(&mut story, ms(1000));
+    expect_even(&story);
+    assert_eq!(cold_moves(&story), 0);
+}
+
+#[test]
 fn tables_move_to_a_member_that_joins_and_from_one_that_leaves() {
     let mut story = spread(Setup::new(5));
     grow(&mut story, 1);

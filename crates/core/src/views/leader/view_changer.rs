@@ -490,7 +490,7 @@ impl ViewChanger {
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
             ample_slack: settings.ample_slack,
-            rebalance: reason == Reason::Improvement && self.is_warm(cx, state, detector),
+            rebalance: reason.may_move_tables() && self.is_warm(cx, state, detector),
             written_off: &state.written_off,
             reason: if self.connectivity.has_dead_links() { Reason::DeadLinks } else { reason },
         }))

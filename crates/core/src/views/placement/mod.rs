@@ -102,8 +102,10 @@ fn count_shards(table: &PlacementInput, groups: usize) -> usize {
     };
     let has = last.shards.len();
     match table.reason {
-        Reason::Improvement
-            if spread::is_spread(grains(has), groups) && spread::is_due(table, &last.shards) =>
+        reason
+            if reason.may_move_tables()
+                && spread::is_spread(grains(has), groups)
+                && spread::is_due(table, &last.shards) =>
         {
             grains(has)
         }

@@ -42,7 +42,7 @@ impl Cluster {
             widest_rtt: std::time::Duration::ZERO,
             max_k: None,
             ample_slack: None,
-            rebalance: reason == Reason::Improvement,
+            rebalance: reason.may_move_tables(),
             written_off: &Default::default(),
             reason,
         })
