@@ -25,6 +25,21 @@ Only the last of each row was built.
 | The feed | Each operation says what it did; or [compare](feed.md) | **Compare,** as for all collections. What is gone and was never read can only have been trimmed |
 | A salvage | | The root holds the top's checksum, so it keeps one state. If any part is newer than the root, all entries are set aside |
 
+## Backlogs
+The first build spilled every entry, and foresaw nothing. With 256 workers in Rust behind a backlog, one stream finished 985 jobs a second, where it took 22,000 entries: each delivery discovered its leaf, and lost its run.
+
+| Change | Gain |
+|---|---|
+| Hints remember where each group is. A delivery declares that leaf, and as many more as all its consumers may use up | `XREADGROUP` of a backlog went from 1,400–1,700 a second to 2,700–4,000, beside 7,000–10,000 `XADD`s, on a busy machine |
+| A spill leaves up to 32 KiB of entries that a group has yet to deliver | Not timed. A test shows that consumers which keep up then need only the root |
+| Groups' records get 64 KiB in the root, and only the older half goes | Not timed. The first 24 KiB held too few for 256 workers with long names |
+| Only a spill that finds 512 trimmed entries frees them | None that we could see |
+
+A library's body cannot declare by its hints, and still takes a trip for each delivery from a backlog.
+
+**Each new entry wakes all waiting workers,** since the first leaves the root different. With 1, 20 and 200 waiters an entry took 6.7, 9 and 21 ms of processor time in all five nodes, their idle work included. That is about 70 µs a waiter.
+An object that only says whether a group has anything to deliver would avoid it. We did not build that.
+
 ## `KEYS` in a script
 No transaction can hold the keys that do not exist yet.
 
@@ -55,4 +70,4 @@ A further run, with the feed on, lost 3 of 2,999 in 21 faults of nodes. The feed
 - A model test runs random operations with spills that come late or never. It keeps a copy by the feed's notes, demands that no part is left, and salvages objects of mixed ages.
 - `harbor sim --collections` has a stream in seeds 500 to 599 of each 1,000, under the usual faults.
 - The audit's `--streams` checks that each acknowledged entry is there once, with ids in the order of time, and that a follower skips none. A group must deliver each entry anew once, and keep it pending until just one acknowledgement finds it so.
-- The model and the simulator catch a planted bug, a delivery that is not listed as pending.
+- The model and the simulator catch a planted bug, a delivery that is not listed as pending. So did the audit, in a build with that bug turned on by hand.

@@ -97,7 +97,8 @@ impl CollectionHandle {
     /// The same, with these parts.
     pub fn open_with(&self, tx: &mut Tx, mode: Mode, wanted: &[(PartId, Mode)]) -> Result<Root> {
         if !wanted.is_empty() {
-            tx.guess(wanted.iter().map(|(id, mode)| (id.key(), *mode)).chain([(self.as_key(), Mode::Read)]))?;
+            let root = (self.as_key(), if self.kind == Kind::Stream { mode } else { Mode::Read });
+            tx.guess(wanted.iter().map(|(id, mode)| (id.key(), *mode)).chain([root]))?;
         }
         match tx.live(Key::named(&self.key)?, mode)? {
             Some((Envelope { kind, .. }, _)) if kind != self.kind => {

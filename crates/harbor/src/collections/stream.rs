@@ -7,8 +7,8 @@ use crate::body::Tx;
 use crate::encoding::envelope::Kind;
 use crate::encoding::typed::{Upgrades, to_cbor};
 use crate::error::Result;
-use crate::tree::Direction;
 use crate::tree::stream::{Claim, Consumer, Delivery, Group, Keep, NewId, RawEntry, RawStream, StreamId};
+use crate::tree::{Direction, Touch};
 use harbor_core::client::Mode;
 use std::borrow::Borrow;
 use std::ops::RangeBounds;
@@ -226,6 +226,7 @@ impl<T: Element> StreamGroup<T> {
     /// Gives the consumer of this name up to `limit` entries that the group has not delivered.
     pub fn read(&self, tx: &mut Tx, consumer: impl AsRef<[u8]>, limit: usize) -> Result<Vec<(StreamId, T)>> {
         let taker = (consumer.as_ref(), tx.unix_millis());
+        self.stream.handle.open(tx, Mode::Write, &[Touch::Delivery(&self.name)])?;
         self.deliver(tx, |tx, stream, group| stream.deliver(tx, group, taker, limit, true))
     }
 

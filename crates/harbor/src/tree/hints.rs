@@ -18,6 +18,8 @@ const MOST_BYTES: usize = 32 << 20;
 const OVERHEAD: usize = 128;
 /// While a writer waits for a busy sorted set, those before it may use up so many of its lowest leaves, or fill so many new ones.
 const LEAVES_AHEAD: u32 = 3;
+/// A stream's group is taken to read no further than so many leaves.
+const MOST_LEAVES_READ: usize = 32;
 
 /// The large collections that have been seen, and their inner nodes.
 #[derive(Default)]
@@ -29,10 +31,15 @@ struct Known {
     nodes: HashMap<PartId, Node>,
     /// Of each sorted set, the leaf that last got its highest member, and how many names that has given out.
     growing: HashMap<u64, (u64, u32)>,
+    /// Of each stream's groups that are behind, by the checksums of their names.
+    readers: HashMap<(u64, u32), Backlog>,
     /// Of each table.
     schemas: HashMap<u64, (Bytes, Arc<Schema>)>,
     bytes: usize,
 }
+
+/// The key of a group's next entry, and how many it may deliver from there before the next look.
+type Backlog = (Vec<u8>, usize);
 
 /// What an operation is going to use.
 #[derive(Clone, Copy)]
@@ -45,6 +52,8 @@ pub enum Touch<'a> {
     Length,
     /// An end of a queue.
     End(End, Mode),
+    /// The entries that a stream's group of this name delivers next.
+    Delivery(&'a [u8]),
 }
 
 impl Hints {
@@ -64,6 +73,7 @@ impl Hints {
             (Shape::Sequence, Touch::Length) => {
                 wanted.extend(End::BOTH.map(|end| part(end as u64, Mode::Read)))
             }
+            (Shape::Ranked, Touch::Delivery(group)) => self.foresee_delivery(id, group, wanted),
             (Shape::Ranked, Touch::Length) => wanted.push(part(TOP, Mode::Read)),
             (Shape::Plain, Touch::Length) => {
                 wanted.extend((1..=TALLIES).map(|number| part(number, Mode::Read)))
@@ -104,6 +114,33 @@ impl Hints {
         }
         if let Some(&(leaf, named)) = self.read().growing.get(&id).filter(|(leaf, _)| *leaf == path.leaf) {
             wanted.extend((0..=LEAVES_AHEAD).map(|nth| part(fresh_number(leaf, named.wrapping_add(nth)))));
+        }
+    }
+
+    /// Without these, each consumer of a backlog would find a leaf missing, and lose its run to the others.
+    fn foresee_delivery(&self, id: u64, group: &[u8], wanted: &mut Vec<(PartId, Mode)>) {
+        let Some((key, mut entries)) = self.read().readers.get(&(id, crc32fast::hash(group))).cloned() else {
+            return;
+        };
+        let path = self.path(id, Target::Key(&key)).unwrap_or_default();
+        wanted.extend(path.wanted(id, Mode::Read, Mode::Read));
+        let later =
+            path.steps.last().into_iter().flat_map(|parent| parent.node.children().skip(parent.at + 1));
+        for (_, leaf) in later.take(MOST_LEAVES_READ) {
+            wanted.push((PartId::new(id, leaf.number), Mode::Read));
+            let Some(left) = entries.checked_sub(leaf.count) else { break };
+            entries = left;
+        }
+    }
+
+    pub(super) fn learn_reader(&self, id: u64, group: &[u8], backlog: Option<Backlog>) {
+        let reader = (id, crc32fast::hash(group));
+        let is_known = self.read().readers.contains_key(&reader);
+        match (backlog, is_known) {
+            (Some(backlog), true) => _ = self.write().readers.insert(reader, backlog),
+            (Some(backlog), false) => _ = self.write().add(0).readers.insert(reader, backlog),
+            (None, true) => _ = self.write().readers.remove(&reader),
+            (None, false) => {}
         }
     }
 

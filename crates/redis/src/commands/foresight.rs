@@ -2,6 +2,7 @@
 //!
 //! A command that is not named here, or a wrong guess, costs only trips: the body discovers what it lacks.
 
+use super::streams::reading::Reading;
 use super::{Request, sorted_sets};
 use crate::keyspace::fields::scan_key;
 use crate::resp::Arg;
@@ -44,6 +45,13 @@ pub fn foresee(
         (_, "hlen" | "llen" | "scard" | "zcard") => {
             touch(Touch::Length);
             &[]
+        }
+        (Kind::Stream, "xreadgroup") => {
+            Reading::parse(&request.args)
+                .ok()
+                .and_then(|it| it.group)
+                .inspect(|(name, _)| touch(Touch::Delivery(name)));
+            return false;
         }
         (Kind::Table, command) => return command.starts_with("table."),
         (Kind::SortedSet, command) => {

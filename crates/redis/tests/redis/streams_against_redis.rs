@@ -55,7 +55,11 @@ impl Streams {
             "S" => format!("{}:{}", self.episode, u8::from(self.rng.u8(..4) == 0)),
             "G" => self.pick(if rarely { "none g" } else { "g g g g2" }),
             "U" => {
-                format!("c{:-<1$}", self.rng.u64(..2 + self.scale / 4), if self.scale > 500 { 90 } else { 1 })
+                format!(
+                    "c{:-<1$}",
+                    self.rng.u64(..2 + self.scale / 4),
+                    if self.scale > 500 { 200 } else { 1 }
+                )
             }
             "I" | "N" | "B" | "O" if rarely => self.pick(
                 "0 0-0 0-1 - + x 1- -1 1-2-3 (+ (0-0 ( 18446744073709551616 +5 05 5-* 1-18446744073709551615",

@@ -138,7 +138,10 @@ impl Samples {
         assert_eq!(found, [&items(2 * SIZES[1])[3..], &["last".into()]].concat());
         assert!(pending[3..].iter().map(|it| it.id).eq(ids[..SIZES[1] - 1].iter().copied()));
         assert!(
-            consumers.iter().map(|it| (&it.name[..], it.pending)).eq([(&b"north"[..], 400), (b"south", 2)])
+            consumers
+                .iter()
+                .map(|it| (&it.name[..], it.pending))
+                .eq([("north".repeat(20).as_bytes(), 400), (b"south", 2)])
         );
     }
 
@@ -148,7 +151,7 @@ impl Samples {
         let (stream, group) = (self.stream(), self.stream().group("cranes"));
         let fill = move |tx: &mut harbor::Tx| {
             stream.extend(tx, items(2 * SIZES[1]))?;
-            group.read(tx, "north", SIZES[1])?;
+            group.read(tx, "north".repeat(20), SIZES[1])?;
             group.read(tx, "south", 2)?;
             stream.trim_to(tx, 2 * SIZES[1] - 3).and(stream.add(tx, &"last".into()))
         };

@@ -9,6 +9,7 @@ pub(super) mod keys;
 mod mending;
 mod pending;
 pub(super) mod records;
+mod staying;
 #[cfg(test)]
 mod tests;
 

@@ -100,6 +100,9 @@ impl RawStream {
             return Ok(entries);
         }
         self.advance(parts, &mut group, entries.iter().map(|&(id, _)| id))?;
+        // Until this consumer asks again, each of the others may take as many.
+        let due = limit.saturating_mul(group.consumers as usize + 1);
+        self.0.note_reader(&group.name, group.last_delivered, due);
         let skipped = usize::from(entries.len() > 1 && parts.has_planted(Bug::DeliveryIsNotPending));
         let ids = Vec::from_iter(entries.iter().skip(skipped).map(|&(id, _)| id).filter(|_| acknowledged));
         // They are pending already if the group has been set back.

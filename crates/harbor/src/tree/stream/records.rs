@@ -8,10 +8,12 @@
 
 use super::id::StreamId;
 use super::keys::{self, ENTRY, PENDING};
+use super::staying::{Staying, steps};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use crate::tree::batch::{Changes, changed};
+use crate::tree::garbage;
 use crate::tree::map::RawMap;
 use crate::tree::node::Node;
 use crate::tree::parts::{PartId, Parts, Split, TOP, fresh_number, malformed};
@@ -23,17 +25,13 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A spill is asked for each time that the root has gained so many bytes which could go.
-const STEP_BYTES: usize = 4 << 10;
-/// Groups' records are soon changed again, so this many of their bytes stay.
-const GROUPS_BYTES: usize = 24 << 10;
 /// A run that has added so many steps by itself spills at once.
 const MOST_STEPS_ALONE: usize = 4;
 /// A spill queues behind all of a busy stream's writers, and each adds an entry. At this size they spill themselves.
 const MOST_ROOT_BYTES: usize = 512 << 10;
 /// How many names a spill declares for new leaves. The spills that are queued before it take some.
 const NAMES_AHEAD: u32 = 12;
-/// So many trimmed entries may wait in the tree for the next spill, and so many bytes of them.
+/// So many trimmed entries may wait in the tree, and so many bytes of them. A spill frees them at a quarter of that.
 const MOST_TRIMMED: usize = 2048;
 const MOST_TRIMMED_BYTES: usize = 4 << 20;
 /// What the stored form begins with, unlike the root of a large collection.
@@ -221,7 +219,7 @@ impl Records {
         Ok(())
     }
 
-    /// Removes so many of the first entries, however many. If it `may_wait`, a few stay in the tree until the next spill.
+    /// Removes so many of the first entries, however many. If it `may_wait`, a few stay in the tree until a spill.
     pub fn trim(&mut self, parts: &mut dyn Parts, count: usize, may_wait: bool) -> Result<()> {
         let (first, older) = (self.first_recent_entry(), &mut self.head.older);
         let from_tree = count.min(older.entries);
@@ -229,9 +227,7 @@ impl Records {
         if count > from_tree {
             self.recent = self.recent.splice(first..first + count - from_tree, []);
         }
-        let is_little = older.trimmed <= MOST_TRIMMED
-            && older.trimmed.saturating_mul(older.largest_entry_bytes) <= MOST_TRIMMED_BYTES;
-        if may_wait && is_little && !parts.is_full() { Ok(()) } else { self.free_trimmed(parts) }
+        if may_wait && !self.has_trimmed(1) && !parts.is_full() { Ok(()) } else { self.free_trimmed(parts) }
     }
 
     pub fn free_trimmed(&mut self, parts: &mut dyn Parts) -> Result<()> {
@@ -246,11 +242,10 @@ impl Records {
 
     /// After any change. Returns the root, if that must be stored under `key`.
     pub fn finish(&mut self, parts: &mut dyn Parts, key: &[u8]) -> Result<Option<&Root>> {
-        let (head, recent) = &self.as_opened;
-        if self.exists() && *head == self.head && recent.bytes == self.recent.bytes {
+        if !self.has_changed() {
             return Ok(None);
         }
-        let (now, before) = (steps(&self.recent), steps(recent));
+        let (now, before) = (steps(&self.recent), steps(&self.as_opened.1));
         let is_modest = self.recent.size() <= MOST_ROOT_BYTES && self.has_room();
         // A full cluster refuses a spill, and a `WATCH` loop would lose its turn to one.
         let is_due = now > before && !parts.is_full() && !parts.puts_off_splits();
@@ -258,6 +253,26 @@ impl Records {
             self.spill(parts)?;
         }
         Ok(Some(self.store()))
+    }
+
+    fn has_changed(&self) -> bool {
+        let (head, recent) = &self.as_opened;
+        !self.exists() || *head != self.head || recent.bytes != self.recent.bytes
+    }
+
+    /// Whether it has more than this fraction of the trimmed entries that may wait.
+    fn has_trimmed(&self, fraction: usize) -> bool {
+        let OlderRecords { trimmed, largest_entry_bytes, .. } = self.head.older;
+        trimmed > MOST_TRIMMED / fraction
+            || trimmed.saturating_mul(largest_entry_bytes) > MOST_TRIMMED_BYTES / fraction
+    }
+
+    /// Tells the hints where a group is, if it is to read so many more entries, and those begin in the tree.
+    pub fn note_reader(&self, group: &[u8], after: StreamId, entries: usize) {
+        let next = after.next().map(keys::entry).filter(|key| self.may_be_older(key));
+        if let Some((id, hints)) = self.root().id().zip(self.root().hints.as_ref()) {
+            hints.learn_reader(id, group, next.map(|key| (key, entries)));
+        }
     }
 
     fn store(&mut self) -> &Root {
@@ -286,10 +301,10 @@ impl Records {
         let stream = Some((key.clone(), steps));
         let body = move |parts: &mut dyn Parts, stored| {
             let mut records = Records::open(Root::open(&key, Kind::Stream, stored, hints.clone())?)?;
-            if self::steps(&records.recent) == 0 {
-                return Ok(None);
+            if self::steps(&records.recent) > 0 {
+                records.spill(parts)?;
             }
-            records.spill(parts).map(|()| records.store().bytes())
+            Ok(records.has_changed().then(|| records.store().bytes()).flatten())
         };
         asked.push(Split { wanted, stream, body: Arc::new(body) });
         true
@@ -298,26 +313,34 @@ impl Records {
     fn wanted_by_spill(&self) -> Vec<(PartId, Mode)> {
         let (Some(id), older) = (self.tree.root().id(), self.head.older) else { return Vec::new() };
         let places =
-            [Target::Last].into_iter().chain((older.trimmed > 0).then_some(Target::Rank(older.of_groups)));
+            [Target::Last].into_iter().chain(self.has_trimmed(4).then_some(Target::Rank(older.of_groups)));
         let paths = Vec::from_iter(places.map(|place| self.tree.0.guess(place).unwrap_or_default()));
         let mut wanted =
             Vec::from_iter(paths.iter().flat_map(|path| path.wanted(id, Mode::Write, Mode::Write)));
         let (leaf, named) = older.last_leaf;
         let names = (0..NAMES_AHEAD).map(|nth| fresh_number(leaf, named.wrapping_add(nth)));
         wanted.extend(names.chain([leaf]).map(|number| (PartId::new(id, number), Mode::Write)));
+        wanted.extend(self.has_trimmed(4).then_some((garbage::LIST, Mode::Write)));
         wanted.sort_unstable();
         wanted.dedup();
         wanted
     }
 
-    /// Moves all entries to the tree, and as many sections before them as it takes.
+    /// Moves to the tree what is not likely to be needed soon.
     fn spill(&mut self, parts: &mut dyn Parts) -> Result<()> {
-        let stays =
-            |section, most| Some(section).filter(|&section| bytes_before(&self.recent, section) <= most);
-        let first_section = stays(ENTRY, GROUPS_BYTES).or(stays(PENDING, GROUPS_BYTES / 2)).unwrap_or(0);
-        let (first, len) = (self.recent.search(&[first_section]).0, self.recent.len());
-        let moved = self.recent.piece(first..len, (&[], &[]));
-        self.recent = self.recent.splice(first..len, []);
+        let staying = if self.has_room() {
+            Staying::of(&self.recent, self.head.older.last_entry)
+        } else {
+            Staying::NONE
+        };
+        let some = |stay| {
+            Node::empty(0).splice(0..0, self.recent.iter().filter(|(key, _)| staying.has(key) == stay))
+        };
+        let moved = some(false);
+        if moved.len() == 0 {
+            return Ok(());
+        }
+        self.recent = some(true);
         let older = &mut self.head.older;
         for (key, value) in moved.iter() {
             match keys::id_in(key) {
@@ -339,7 +362,9 @@ impl Records {
                 &moved.iter().map(|(key, value)| (key.into(), Some(value.into()))).collect(),
             )?;
         }
-        self.free_trimmed(parts)?;
+        if self.has_trimmed(4) {
+            self.free_trimmed(parts)?;
+        }
         let (path, leaf) = self.tree.0.find(parts, Target::Last, Mode::Write)?;
         self.head.older.last_leaf = (path.leaf, leaf.header.named);
         self.note_tree(parts)
@@ -387,15 +412,4 @@ impl Records {
     fn first_recent_entry(&self) -> usize {
         self.recent.search(&[ENTRY]).0
     }
-}
-
-fn bytes_before(recent: &Node, section: u8) -> usize {
-    let before = recent.iter().take_while(|(key, _)| key.first() < Some(&section));
-    before.map(|(key, value)| key.len() + value.len() + 2).sum()
-}
-
-/// How much a spill would move.
-fn steps(recent: &Node) -> usize {
-    let of_groups = bytes_before(recent, ENTRY);
-    recent.size().saturating_sub(of_groups.min(GROUPS_BYTES)) / STEP_BYTES
 }

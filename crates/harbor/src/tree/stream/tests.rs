@@ -113,7 +113,7 @@ impl World {
     fn step(&mut self, rng: &mut Rng, model: &mut Model) {
         let (count, known) =
             (rng.usize(1..600) >> rng.u8(..8), Vec::from_iter(model.entries.keys().copied()));
-        let consumer = format!("{:-<40}", rng.u16(..512) >> rng.u8(..10)).into_bytes();
+        let consumer = format!("{:-<100}", rng.u16(..512) >> rng.u8(..10)).into_bytes();
         let pending = Vec::from_iter(model.pending.keys().copied());
         let from = if rng.bool() { &known } else { &pending };
         let ids = Vec::from_iter((0..count / 4 + 1).map(|_| rng.choice(from).copied().unwrap_or_default()));
@@ -257,6 +257,32 @@ fn an_entry_costs_the_same_at_any_length() {
         costs.iter().all(|&(spills, written)| (9..=11).contains(&spills) && written <= 9 * spills),
         "{costs:?}"
     );
+}
+
+/// A transaction that declares what the hints foresee makes no trip, though the others have gone on meanwhile.
+#[test]
+fn the_consumers_of_a_backlog_are_foreseen_and_those_that_keep_up_need_only_the_root() {
+    let (mut world, consumers) = (World::default(), 200);
+    let take = |world: &mut World, consumer: usize, wanted: &[(PartId, Mode)]| {
+        world.in_group(|stream, parts, _| {
+            parts.prefetch_parts(wanted)?;
+            let (group, trips) = (group_of(stream, parts), parts.trips);
+            let id = stream.deliver(parts, group, (consumer.to_string().as_bytes(), 0), 1, true)?[0].0;
+            let group = group_of(stream, parts);
+            stream.acknowledge(parts, group, &[id]).map(|_| parts.trips - trips)
+        })
+    };
+    world.transact(|it, _| it.add(&[(NewId::ByClock(1), [0; 40]); 4000]));
+    for round in 0..4000 / consumers {
+        let mut wanted = Vec::new();
+        world.hints.foresee(KEY, crate::tree::Touch::Delivery(b"g"), &mut wanted);
+        let trips: usize = (0..consumers).map(|consumer| take(&mut world, consumer, &wanted)).sum();
+        assert!(round == 0 || trips == 0 && wanted.len() <= 6, "{trips} trips with {} parts", wanted.len());
+    }
+    for _ in 0..20 {
+        (0..50).for_each(|_| drop(world.transact(|it, _| it.add(&[(NewId::ByClock(1), [0; 40])]))));
+        assert!((0..50).all(|consumer| take(&mut world, consumer, &[]) == 0));
+    }
 }
 
 /// Each object is left as it was at a moment of its own, or is lost.

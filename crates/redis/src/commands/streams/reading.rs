@@ -18,7 +18,7 @@ pub struct Reading<'a> {
     pub block: Option<Option<Duration>>,
     limit: usize,
     /// With the consumer.
-    group: Option<(&'a Arg, &'a Arg)>,
+    pub group: Option<(&'a Arg, &'a Arg)>,
     needs_acknowledging: bool,
 }
 

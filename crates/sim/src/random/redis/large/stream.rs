@@ -37,7 +37,7 @@ fn ids<T>(entries: Vec<(StreamId, T)>) -> Vec<(u64, u64)> {
 fn step(tx: &mut Tx, stream: &Stream<String>, expected: &mut StreamModel, mut rng: Rng) -> Result<()> {
     // With such a name, a few dozen pending entries are too many for the root.
     let (group, consumer, count) =
-        (stream.group("cranes"), format!("{:-<300}", rng.u8(..4)), rng.usize(1..30));
+        (stream.group("cranes"), format!("{:-<800}", rng.u8(..4)), rng.usize(1..30));
     let StreamModel { entries, delivered, pending } = expected;
     match rng.u8(..10) {
         0..3 => {
