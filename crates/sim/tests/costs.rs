@@ -31,7 +31,7 @@ fn main_job(change: impl FnOnce(&mut Setup)) -> Report {
     (setup.stores, setup.fixed_intervals) = (true, true);
     let settings = &mut setup.settings;
     settings.timing = Timing::for_cluster(NODES, NODES, CORES);
-    settings.cell_size = Settings::large_cell_size(NODES, NODES);
+    settings.cell_size = Settings::crowded_cell_size(NODES, NODES, CORES);
     settings.limits.segment_bytes /= 16;
     change(&mut setup);
     let report = simulate(&workload, setup, &mut |_| {});

@@ -75,12 +75,11 @@ impl Settings {
         false
     }
 
-    /// The size of cells for a large cluster whose machines each have so many `neighbours`: about twelve, if none need
-    /// span two machines. Half as many hubs send each other a quarter of the packets, and halve a hot object's hops.
-    /// `journal/tick.md` and `journal/twelve-machines.md` have the measurements.
-    pub fn large_cell_size(nodes: usize, neighbours: usize) -> Option<usize> {
-        let on_a_machine = (12 * neighbours).saturating_sub(nodes / 4).div_ceil(nodes.max(1)).max(1);
-        Some(2 * neighbours.div_ceil(2 * on_a_machine)).filter(|&size| nodes >= 500 && 14 * size >= nodes)
+    /// The size of cells for a large cluster that is all on one crowded machine. Half as many hubs send each other a
+    /// quarter of the packets, and halve a hot object's hops. On many machines they lack the headroom for a host that
+    /// stalls. `journal/tick.md` and `journal/twelve-machines.md` have the measurements.
+    pub fn crowded_cell_size(nodes: usize, neighbours: usize, cores: usize) -> Option<usize> {
+        (neighbours == nodes && nodes >= 500 && nodes >= 16 * cores).then(|| 2 * nodes.div_ceil(24))
     }
 
     pub fn new(id: NodeId, members: Vec<Member>) -> Settings {
@@ -399,17 +398,3 @@ impl Default for Limits {
 
 /// What a packet costs beyond its messages, at most.
 pub(crate) const HEADER_BYTES: usize = 64;
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_large_cluster_has_about_twelve_cells_unless_they_would_span_machines() {
-        let sizes =
-            [600, 200, 100, 75, 50, 25, 1].map(|neighbours| Settings::large_cell_size(600, neighbours));
-        assert_eq!(sizes, [Some(50), Some(50), Some(50), None, Some(50), None, None]);
-        assert_eq!(Settings::large_cell_size(601, 50), Some(50));
-        assert_eq!([1000, 400].map(|nodes| Settings::large_cell_size(nodes, nodes)), [Some(84), None]);
-    }
-}

@@ -105,7 +105,7 @@ impl Setup {
             Timing { widest_rtt, ..Timing::for_cluster(members.len(), neighbours, model.cores) };
         // The machines now take the time that these figures stood for.
         (network.per_packet, self.loop_time) = Default::default();
-        let cell_size = Settings::large_cell_size(members.len(), neighbours);
+        let cell_size = Settings::crowded_cell_size(members.len(), neighbours, model.cores);
         self.settings.cell_size = self.settings.cell_size.or(cell_size);
         self.stores |= model.is_shared || model.racks > 1;
         if model.is_shared {
