@@ -2,9 +2,11 @@
 
 **Decision.** One rule sets the pace, on one machine and on many. This replaces [the earlier decision](many-machines-tick.md) to have no tick there.
 
-- The tick's length follows the nodes for each core, up to 6 ms, and [the pacer](pacing.md) stretches it. A cell keeps it only while it begins 780 transactions a second for each of its cores. A hub with less sleeps through no packet.
+- The tick's length follows the nodes for each core, from 1 to 6 ms, and [the pacer](pacing.md) stretches it. A cell keeps it only while it begins 780 transactions a second for each of its cores. A hub with less sleeps through no packet.
 - An epoch lasts half as long as epochs have lately taken beyond the network, in whole ticks, with or without stores. Between machines, objects ride on such long epochs, and a hub and the root exchange two packets a tick.
-- A large cluster has about twelve hubs, unless a cell would span machines. **Their number does not follow the load:** no run, real or simulated, was better for more of them on equal hosts.
+- On many machines each rack keeps a hub. We [built twelve, and took them back](#the-last-set). **Their number does not follow the load.**
+
+That takes a commit from about 225 µs to 160, and [the waits are no better](#the-last-set). **Every target for twelve machines is missed,** on hosts of which the worst took half of its machine's time. We had no quiet set, and so did not try twice the rate.
 
 ## The questions
 One machine cannot answer these. Its packets cost a fifth as much, it has one clock, and all its nodes stall together.
@@ -29,7 +31,7 @@ So runs in turn say little. [The switches](../experiments/twelve-machines/switch
 | The floor | 145 / 663 | 6; 63 | 75 |
 | 12 hubs and no tick | 2,308 / 4,942 | 26; 60 | 193 |
 | **The second set.** The floor | 137 / 341 | 25; 59 | 80 |
-| As built | 18% | 13; 62 | 155 |
+| 12 hubs, a tick, and epochs that lengthen | 18% | 13; 62 | 155 |
 | ... 24 hubs | 31%, and 2 view changes | 25; 72 | 274 |
 | The floor | 288 / 493 | 28; 63 | 82 |
 | 12 hubs and a tick, with epochs of 36 ms; with 20 and a fixed receive buffer | 6%; 1,640 / 3,880 | 22; 66, and 13; 57 | 170; 175 |
@@ -47,6 +49,22 @@ On the first set the floor did not hold the peak, and Harbor gave up 17%. At two
 | ... a tick, and hubs wake for each packet | 153 / 478 | 32 | 4,500 | 62 |
 | 24 hubs, a tick; none | Behind | 41; 43 | 9,700; 10,300 | 272; 269 |
 
+## The last set
+The new pace with the lobby and quiet pipes, in turn with 331f7e90. So the scheduler differs too. One machine lost 48 to 63% in every run, and the median one 6 to 19%.
+
+| Waits, or given up | `shift-change` | µs a commit | `shift-peak` |
+|---|--:|--:|--:|
+| The floor | 168 / 824; 76 / 273; 134 / 352; 118 / 332 | 77 to 79 | 863 / 1,479 |
+| 331f7e90: 24 hubs, no tick | 3,319 / 5,343; 139 / 1,499; 1,762 / 5,313, with 4 given up | 246; 230; 203 | |
+| **24 hubs and the tick** | 2,077 / 3,921; 2,286 / 5,570; 225 / 781 | 155; 176; 151 | |
+| 12 hubs and the tick | 28%; 4,184 / 5,754 | 194; 146 | 65% |
+
+Twelve hubs acknowledged about 80,000 a second. A thread on the worst machine gets a third of a core, and one of twelve loops needs over half. With 24 it was 100,000 to 150,000.
+The earlier sets had suggested the opposite, but their runs with 24 hubs also had view changes that no fault asked for. One run here had one.
+
+**Faults, with twelve hubs and at the full rate.** `role-fails` verified, and so did [a run](../experiments/twelve-machines/machine-fails.toml) in which one machine's nodes stopped for 5 s, and another's were killed and lost their stores.
+Both had a backlog before the first fault, gave up 61 and 71%, and sank to 10,000 to 50,000 commits a second for long spans. We cut no machine's power: the benchmark would lose its history with it.
+
 ## Where the time goes
 **One machine sets the pace for all.** In a run that fell behind, one host had lost 65%. Its packs took 130 to 190 ms, and those of quiet machines 5 to 8. The others waited 60 to 80 ms for its fragments.
 Such a machine gets about two cores, whatever it asks for: it was 22% busy. So what counts is all the work on a machine, the network's included.
@@ -59,12 +77,12 @@ Such a machine gets about two cores, whatever it asks for: it was 22% busy. So w
 | Sent, MB a second | 37 | 54 to 57 |
 | ... packets, with TCP's own | 3,400 | 4,200 while it keeps up, and 8,000 with a backlog |
 
-- The tunnel is one thread. A packet that a machine sends, and one that it gets, cost it 37 µs together, and a byte each way 5 ns. That is within a fifth of [the model's prices](machines.md).
+- The tunnel is one thread. A packet that a machine sends, and one that it gets, cost it 37 µs together, and a byte each way 5 ns. With TCP's own packets, that is near [the model's prices](machines.md).
 - The further bytes are each write's copies for its home and its standby, and checkpoints. The floor has none of those. The root's machine also sends 180 bytes of orders for each commit.
 - With 24 hubs the tunnels filled first, and round trips grew to 700 ms. With 12 they stayed under 90, and the hubs' loops were nearest to full.
 
 ## In the simulator
-`--machines large` has twelve such machines, whose worst loses two fifths. Twelve hubs take 42 to 52 ms from closing to durable there, and took 49 to 67 on real ones that were a little worse.
+`--machines large --cell-size 50` has twelve such machines, whose worst loses two fifths. Twelve hubs take 42 to 52 ms from closing to durable there, and took 49 to 67 on real ones that were a little worse.
 It is too hard on 24 hubs, which fall behind in it even on quiet hosts. One run each of 0.8 s, with 600,000 objects. Equal runs on noisy hosts differ by a fifth.
 
 | 12 hubs | Quiet hosts | Noisy | µs a commit, quiet | Packets between machines, quiet; noisy |
@@ -92,6 +110,6 @@ In the worst run that we examined, the window had limited a machine's worst link
 A fixed buffer also ends Linux's tuning, and a usual host caps it at 208 KB, which would slow every long link. So Harbor sets none.
 
 ## Wrong guesses
-- **That more hubs buy headroom on a host that stalls.** They halve a loop's work, and add more than that to the tunnel.
+- **That the tunnel fills before a loop does,** so that twelve hubs would serve best. The simulator said so too. It gives a thread on the worst host over half of a core.
 - **That a larger pool has twelve quiet machines.** We probed 21, and later four more. Those that we kept were as bad a minute later.
 - **That cores which never sleep are not taken away.** With a spinning process of the lowest priority on each, the floor had 55 / 125 and little stolen. In the next run the worst machine lost 44% again.

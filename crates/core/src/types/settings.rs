@@ -223,6 +223,8 @@ impl Timing {
         let nodes_a_core = neighbours as f64 / cores as f64;
         let tick = Duration::from_micros(1150).mul_f64((nodes_a_core - 1.0).max(0.0)).min(LONGEST_TICK);
         let link_interval = tick * 5 / 12;
+        // In a shorter one, a hub would wake for more looks than packets.
+        let tick = if tick < Duration::from_millis(1) { Duration::ZERO } else { tick };
         let for_the_disk = Duration::from_micros(53) * neighbours as u32;
         let for_the_hubs = (Duration::from_micros(7) * nodes as u32).max(link_interval * 3);
         let epoch_interval = for_the_disk.max(for_the_hubs);
