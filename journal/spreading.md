@@ -55,7 +55,7 @@ The data is 60% values of 1 KB, 20% of 30 bytes, and large lists and hashes. Eac
 | A home is removed | 0.15 | 0.29 |
 | A rolling restart, at each node | 0.06 to 0.12, and once 1.03 | |
 | A home and its standby are killed: for the keys of their shards | 1.7 | 6.0 |
-| `FLUSHALL`, which itself took 33 s | 0.06 | |
+| `FLUSHALL`, which itself took 33 s and 121 | 0.06 | 0.10 |
 
 - A load with no spreading, at b3ee2c13 and 3 GB, paused a write for 0.58 s too.
 - The fullest node held 2.0/N to 2.1/N of the shards after each step. The first home's process stayed at 1.4 GB when it had shed 60% of its tables, and the others took 0.6 with their hubs' objects.
