@@ -6,7 +6,7 @@
 - The keeper of a rack of ten or more has a role holder's [memory and priority](process-profile.md).
 - After a backlog, a member's blocks go back to its [dense page](runtime-path.md).
 
-By themselves these gain about 11 µs a commit in all. The aims were 100 µs flat and 125 at the peak, and **both are missed**.
+Their separate gains add up to about 11 µs a commit. **We did not time the finished build against the old one.** The aims were 100 µs flat and 125 at the peak, and **both are missed**.
 
 ## The problem
 These are µs a commit in `shift-change` at 331f7e90, beside [the floor's](floor.md), from one profile of each on the disk. Harbor had the thin link and a million objects.
@@ -77,6 +77,8 @@ At first every keeper had it. But 60 nodes in 24 racks then had a median of 56 M
 **After a backlog.** The oracle's members showed this by accident. In their first trace 26 of 30 touched no line of mimalloc's heap, and after that pause most touched 60 to 300 in each wake-up.
 They then took 4 µs more than their neighbours for good, though a little of that may be the oracle's own. Blocks that had spilled out of the dense page stayed on the stacks of free blocks, and went round for ever.
 So a peak that had once fallen behind was dearer from then on.
+
+**The list of busy functions** (`hot.ld`) was made anew from a flat run of 331f7e90, with the old list's other names after it. By that profile it can gain 1 µs at most, and we did not time it.
 
 ## What lost
 One run, with 1.6 s for each row, in this order.
