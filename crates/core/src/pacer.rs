@@ -66,7 +66,7 @@ mod tests {
             let busy = if round < 5 { 1.0 } else { 0.0 };
             pacer.review(Time(0) + PERIOD * round, WAKEUPS * u64::from(round), || Some(busy)).unwrap().tick
         }));
-        assert!(ticks[3] > usual.tick);
-        assert!(ticks[10..].iter().all(|&tick| tick == usual.tick), "{ticks:?}");
+        assert!(usual.tick.is_zero() && !ticks[3].is_zero());
+        assert!(ticks[10..].iter().all(Duration::is_zero), "{ticks:?}");
     }
 }
