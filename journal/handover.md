@@ -48,7 +48,7 @@ The hubs' word is used only for a planned view that directly follows a live one.
 | And keepers' files that need no renaming, and a scheduler that works off backlogs | 1,166 | 586, 415, 776, 836 or more | 0.14% |
 | The same, but members write for themselves until their keeper is ready | 5,319 | 1,244, then 7,507 | none, in 11 s |
 
-**The aim, three times the usual p99, is missed.** The last losses were on three restarted members, which [repaired what they did not owe](repair.md#the-rules) while their clients waited.
+**The aim, three times the usual p99, is missed.** In the third row a few restarted members were still repairing, and held their clients, until the load ended. Most likely they did not owe those epochs, so [that rule is now tighter](repair.md#the-rules). No run on 600 processes has followed that change, and none has had all 24 stops.
 The pause of the third row, in ms from when the first hub stopped, as the range of four stops:
 
 | The median hub has | At | Why |
