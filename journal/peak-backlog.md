@@ -2,7 +2,7 @@
 
 **Decision.** Four changes, in `directory/scheduler/rounds.rs`, `directory/vertex/lobby.rs`, `member/` and `admission/`.
 1. The [tour](tour.md)'s legs are paced apart from the rounds.
-2. At most 3,000 requests wait for a round. Newer ones wait in a *lobby,* unseen, and keep their places in their hubs' windows.
+2. At most 8,000 requests wait for a round. Newer ones wait in a *lobby,* unseen, and keep their places in their hubs' windows.
 3. A body's time counts from when it began, and not from when its objects came.
 4. A hub counts an object's share only from its second recent user on, as members do.
 
@@ -57,7 +57,8 @@ We then drew 108 settings of 13 switches, and fitted each switch's effect on the
 The lobby bounds only those that wait for a round, so requests that meet nobody have the whole window.
 
 ## The constants
-162 further draws, of the design as built, with nothing stolen. Behind a backlog all but one of 54 committed 160k to 186k. A tour from 250 writes a second left 19,000 fewer waiting than one from 100, so it now begins at 200, for 150. The lobby's size mattered little between 1,500 and 8,000.
+162 further draws, of the design as built, with nothing stolen. Behind a backlog all but one of 54 committed 160k to 186k. A tour from 250 writes a second left 19,000 fewer waiting than one from 100, so it now begins at 200, for 150. The line's size mattered little between 1,500 and 8,000.
+It was first 3,000. On [twelve machines](twelve-machines.md), one of which lost 60% of its time, the peak then committed about 50k where the floor held. We suppose that few rounds a second times a short line capped it, as a narrow window does. So it is 8,000, **which has not run there.**
 
 The median p99 at the full rate, with no backlog:
 
@@ -79,6 +80,10 @@ So a lap has 26 ms of moves between cells, and the hottest object's handoffs fil
 - **A tour only from 500 writes a second,** to spread its load over the cells. The line then serves those objects no sooner, and p99 rose from 82 to 89.
 - **Looking only at the line's oldest 2,000,** with the rest still in it: 126k to 134k. Each round still paid for the whole line.
 - **A tick of 6 ms, for the pacer's 8.5.** The machine could not afford it, and p99 rose to 260 to 300 ms.
+
+## Not settled
+Two further trials are in `third.patch`, and their one run was spoiled by other work on the machine: the longest tick whenever the lobby is in use, and acknowledging late turns at once.
+In the draws a fixed tick of 8.5 ms left 28,000 more waiting than the pacer's own, and one of 11 ms 5,000 fewer. On a slow host the pacer stays at 8.5 to 9.8 behind a backlog, since the machine still idles.
 
 ## Wrong guesses
 - That one of the three changes which [came untimed](steady-hubs.md#whole-runs) had caused the collapse. We did not time them apart in the end: the second state needs none of them, and short runs had merely not fallen into it.

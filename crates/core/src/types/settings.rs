@@ -381,7 +381,7 @@ impl Default for Limits {
         Limits {
             open_txns: 8192,
             window: 600,
-            line: 3000,
+            line: 8000,
             cached_objects: 50_000,
             resting_bytes: 256 << 20,
             table_bytes: 400 << 20,
