@@ -25,6 +25,14 @@ Only the last of each row was built.
 | The feed | Each operation says what it did; or [compare](feed.md) | **Compare,** as for all collections. What is gone and was never read can only have been trimmed |
 | A salvage | | The root holds the top's checksum, so it keeps one state. If any part is newer than the root, all entries are set aside |
 
+## What it costs
+[The manual](../docs/streams.md#speed) has the figures of the first build, with other builds paused. The aims were half of Redis's rate for one stream, and more than Redis for 16.
+**Both are missed:** it has 0.40 and 0.43 of it, and 0.48 and 0.64. The aim of a level cost up to 10 million entries is met.
+We have no quiet run of a release build. At a load of 160, one with thin LTO had 0.46 and 0.43 through the Redis port, and 0.52 and 0.52 in Rust.
+
+Most of the gap is not the stream's. In turn on a busy machine, `INCR` had 10,100 a second on one key and 9,000 on 16, and `XADD` 6,600 and 7,800. The five nodes spent 155 to 167 µs on an `INCR`, and 216 to 229 on an `XADD`.
+No function had over 3% of the profile but the kernel's switching of tasks, and copying had 2.9%. So even a stream that cost nothing would not reach Redis with 16: each of 256 producers waits for a commit on several disks.
+
 ## Backlogs
 The first build spilled every entry, and foresaw nothing. With 256 workers in Rust behind a backlog, one stream finished 985 jobs a second, where it took 22,000 entries: each delivery discovered its leaf, and lost its run.
 
@@ -35,7 +43,7 @@ The first build spilled every entry, and foresaw nothing. With 256 workers in Ru
 | Groups' records get 64 KiB in the root, and only the older half goes | Not timed. The first 24 KiB held too few for 256 workers with long names |
 | Only a spill that finds 512 trimmed entries frees them | None that we could see |
 
-A library's body cannot declare by its hints, and still takes a trip for each delivery from a backlog.
+A library's body cannot declare by its hints, and still takes a trip for each delivery from a backlog. So Rust's workers finish only 6 to 9% as many jobs as producers add, where they had 4%.
 
 **Each new entry wakes all waiting workers,** since the first leaves the root different. With 1, 20 and 200 waiters an entry took 6.7, 9 and 21 ms of processor time in all five nodes, their idle work included. That is about 70 µs a waiter.
 An object that only says whether a group has anything to deliver would avoid it. We did not build that.
