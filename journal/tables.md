@@ -132,6 +132,7 @@ The figures above had the development profile against Redis's release. `scripts/
 | A range of 100 by `TABLE.RANGE`, mean in ms | 4.6, 4.4, 4.3 | | | 5 |
 
 Two earlier imports, at a load of 100 from other work, took 1.45 and 0.70 times Redis's.
+At ten times the rows (3.2 million; one run, at a load of 80 to 150), the import took 146 s to Redis's 154, `TABLE.SET` ran at 0.23 of `SET` (1,971 a second to 8,464), and a range of 100 took 3.2 ms.
 **A move misses its aim by more than before,** since the bare one gains more from the build. It makes four trips where that makes two. The profile of a planner's process is flat: the kernel, Python and the library have about a quarter each.
 Redis's commands split a leaf at once, and do not put that off. We did not find out whether that is why their inserts fall short.
 
