@@ -731,7 +731,7 @@ The new test of full disks with stores was changed before it landed. It has 9 no
 | The audit's count of the ring's batches | It counts rounds that take parked requests | The same |
 
 ## With spreading
-No second reader has judged these yet.
+A second reader [has judged these](promise-checks.md#with-handovers-spreading-and-streams).
 
 | Test | Change | Why |
 |---|---|---|

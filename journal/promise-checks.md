@@ -1561,3 +1561,71 @@ That has both fixes, and rounds and credit as they landed. The audit kept every 
 `failovers` on 36 with stores, at 4% of its rate, verified 261,861 transactions, with one retry at most. The harm to repairs lost none of 36,192 writes on 5 nodes, in 20 episodes.
 
 The tick of 6 ms came after that, and was only read. It loosens the bounds in `costs.rs` again, to 0.073 syncs, 4,200 bytes, 1.88 packets and 1.07 wake-ups, and adds one on the simulated p99.
+
+## With handovers, spreading and streams
+10 January 2027, for what came after 331f7e90. No acknowledged write was lost, no read was stale, and nothing took effect twice. **Two runs failed,** since a restarted node did not become ready. That is mended.
+Reading found two more bugs, which are open: [2260](bugs/2260-moment-in-a-flush-lacks-other-writes.md) and [2261](bugs/2261-keys-in-a-script-starts-a-backup-over.md).
+
+These were optimized dev builds, on a machine with a load of 80 to 150, so the waits mean little. All checks but the audit and the simulator are throwaway scripts. To spread, the data needed only 1 MiB.
+
+### What is newly promised
+| Promise | Checked by | Seen |
+|---|---|---|
+| A [handover](handover.md) keeps promises 1 to 4, whatever fails in its midst | The histories, the audit, the simulator | Held |
+| Data [spreads](spreading.md) under load, and follows changes of members | The same | No wrong answer. **Failed** to spread, or to get ready, beside frequent flushes, until 045fa2b2 |
+| A flush is atomic. Others go on, see none of its keys, and keep what they write. Listings wait | The histories, a flush of 240,000 keys, the feed's copy | Held |
+| A script's `KEYS` lists the keys of one state | The histories, and 14 cases, with `ONCE`, `WATCH`, `pcall` and other databases | Held |
+| A stream's ids follow the commits. A reader misses nothing. A group delivers an entry as new once, and one worker finishes it | The histories, the audit | Held |
+| Streams answer as Redis does | 373,964 random commands over three nodes, beside Redis, on streams of up to 2,644 entries | Equal. A first run stopped at errors that cut a group's name to 128 bytes, as Redis's do not |
+| The feed has a stream's entries, and the writes during a flush | A copy, compared 2,502 times, 46 of them during a flush | Equal |
+| [Stores](store-failover.md) open with prepared files, and a member finds its packs | The histories with stores. 46 faults struck while such files were there | Held |
+| Pipes need no bell or checksum. Raft writes only the pages in use | Only the histories, and reading | Held |
+| Nobody starves in [the lobby](peak-backlog.md) | Reading, and 300 seeds of `--arrivals`. Our real loads were far too small for it | Nothing found. It is served in order, and what passes it parks only for a hot object |
+| A backup goes on through changes of view | Three of 100,000 keys, under writes and two such changes a second, each compared key by key | Held. **Failed** beside scripts that call `KEYS`: 2261 |
+| An archive goes on through a flush | One, restored to its end and to the flush's midst | The end was equal. **The midst lacks others' writes:** 2260 |
+| A restore of one prefix serves the other keys | One, beside two writers | They met no error, and lost nothing |
+
+### The histories
+Nine to seventeen Redis clients moved between all nodes. Four counted and added to a stream in one block, two read both, two worked the stream off in a group, and one followed it.
+With *flushes*, four more grew five kinds of key in step in another database, which a fifth kept emptying. With *listings*, a script compared `KEYS` with a count.
+
+Each episode stopped, killed or froze a role holder, or stopped a minority. In over half of them a second fault came within 250 ms of a stop: a kill of that node, of another or of all, a freeze, or a minority's emptied disks.
+The first build was ac80e96a, and the fourth had a branch up to 963d1d6b, which landed as 1bd51c2e.
+
+| Build | Nodes | With | Episodes | Acknowledged | Verdict |
+|---|--:|---|--:|--:|---|
+| First | 5 | flushes, listings | 5 | 3,242 | Kept |
+| First | 7 | spreading, stores, flushes, listings | 12 | 14,991 | **Failed:** three nodes not ready in 90 s |
+| First | 5 and 3 | spreading, flushes | 33 | 29,282 | Kept |
+| First | 12 | spreading, stores, a tick | 14 | 14,725 | Kept |
+| 44a5dffb | 9 | spreading, stores, a tick, flushes | 60 | 101,424 | **Failed:** one node not ready in 90 s |
+| 44a5dffb | 24 | stores, a tick, listings | 61 | 46,344 | Kept |
+| 44a5dffb | 5 | flushes | 59 | 75,427 | Kept |
+| 44a5dffb | 48 | spreading, stores, a tick | 28 | 32,928 | Kept |
+| 963d1d6b | 5 | flushes, all keys watched, and a salvage at the end | 39 | 75,357 | Kept |
+| 42c9da12 | 24 | spreading, stores, values of 150 kB, a salvage | 12 | 38,368 | Kept |
+| 42c9da12 | 24 | stores, a tick, such values, all keys watched | 45 | 27,361 | Kept |
+| 243c3007 | 7 | The first failure's run again, with the fix | 29 | 84,345 | Kept. Always ready within 5 s |
+| 243c3007 | 9 | The second's | 43 | 120,504 | Kept. Always ready within 11 s |
+
+Both failed runs had every answer right. Each flush or listing took a view, which began anew the calm that the next move of tables waits for. No client got `-UNKNOWN` in the replies that we looked at; those in doubt had lost their connections.
+
+The audit has no flag for spreading, so a copy of it set `spread_mb` in place of `cell_size`. At 44a5dffb it kept every promise on 9 nodes with stores and changes of members (seed 582401, 37,589 acknowledged),
+and on 5 with the library, streams, a mirror and guests (seed 110791, 26,182). Two more runs did not start, by our mistakes in setting them up.
+
+At 44a5dffb, 3,060 fresh seeds of the simulator passed: 1,200 with `--handovers`, 600 plain, 500 with `--resizing`, 400 with `--feed`, 300 with `--arrivals` and 60 with streams. Our time limit cut off a first run of those 1,200.
+
+### Tests that were changed
+| Test | Verdict |
+|---|---|
+| `a_holder_keeps_its_neighbours_out_...` | **Weaker.** It demanded one retry, and now allows two in 8 of 12 seeds. That is justified: 331f7e90 loses the same race in 10 of 48 seeds, so the first form held by chance. The new build loses 5 of 12, which may be chance too |
+| `a_node_that_stops_in_a_flush_...` | Weaker, as it must be: no transaction is held up by then. The four other tests of `api/flush.rs` make the same demands before the flush commits |
+| `the_tour_keeps_its_objects_from_all_but_the_overdue` | Gone with that rule. A round and a leg may now share an object, and only speed rests on that |
+| `bug_1030_...`, `a_cluster_that_has_just_become_even_...` | As strict. A change of shards needs no room now, and the rewrite still has a case |
+| `epochs_of_three_memberships_...`, and two stories of long changes in `found_at_random.rs` | As strict. They have more data, or wait for the old view's end, to reach the same state |
+| The bounds on a leg and on the window's stretch, the count in `a_storm_visits_each_member_...`, the refusals of `XADD`, and `CLIENT INFO` | They follow the new behaviour, and are as strict |
+| `costs.rs`, the guests' random runs, and keepers that open with spare files | Stricter |
+| `acknowledging_before_the_recovery_point`, which is new | Lax: any failure passes for catching that planted bug |
+
+**Not tried:** power cuts and full disks, partial partitions on real processes, several machines, over 48 nodes, large data, the main job's rate, a memory limit with spreading, TLS, and Python's streams.
+A backup that began during a flush had the right keys, but its writer went on, so we could not compare its values.
