@@ -1629,3 +1629,7 @@ At 44a5dffb, 3,060 fresh seeds of the simulator passed: 1,200 with `--handovers`
 
 **Not tried:** power cuts and full disks, partial partitions on real processes, several machines, over 48 nodes, large data, the main job's rate, a memory limit with spreading, TLS, and Python's streams.
 A backup that began during a flush had the right keys, but its writer went on, so we could not compare its values.
+
+### Repeated at f52bcaeb
+That has the code of 243c3007, on which the last two histories ran. The audit kept every promise on 5 nodes with spreading, stores, streams and a mirror (seed 247124, 17,979 acknowledged).
+A run on 7 with `--large 1` (seed 897127) has **no verdict:** our limit of 330 s ended it before its check. Its rolling restart was slow, since each node took 17 to 26 s to get its tables back.
