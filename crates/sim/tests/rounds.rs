@@ -88,7 +88,7 @@ fn a_backlog_of_long_bodies_keeps_nobody_else_in_the_lobby() {
 }
 
 /// The share of what is offered in the last second that is acknowledged in it, on twelve harsh hosts.
-fn share_held(scheduler: Scheduler, window: usize, rate: u32, pick: &str) -> f64 {
+fn share_held(seed: u64, scheduler: Scheduler, window: usize, rate: u32, pick: &str) -> f64 {
     let file = format!(
         r#"
         name = "harsh"
@@ -102,7 +102,7 @@ fn share_held(scheduler: Scheduler, window: usize, rate: u32, pick: &str) -> f64
         "#
     );
     let workload = Workload::parse(&file).unwrap();
-    let setup = setup_for(&workload, 1).on(MachineModel::HARSH).with(|settings| {
+    let setup = setup_for(&workload, seed).on(MachineModel::HARSH).with(|settings| {
         (settings.scheduler, settings.limits.window, settings.cell_size) = (scheduler, window, Some(4));
         // No link of these hosts stalls by itself.
         settings.timing.reroute_after = None;
@@ -112,17 +112,19 @@ fn share_held(scheduler: Scheduler, window: usize, rate: u32, pick: &str) -> f64
     report.streams["plan"].seconds[2].acknowledged as f64 / f64::from(rate)
 }
 
+/// One second of one seed has a tenth more or less, by where its stalls fall.
 #[test]
 fn on_harsh_hosts_rounds_hold_a_peak_that_arrival_order_does_not() {
     let peak = "{ share = 0.4, range = [0, 500], zipf = 0.6 }, { share = 0.6, range = [500, 50000] }";
-    let [rounds, fifo] =
-        [Scheduler::Rounds, Scheduler::Fifo].map(|scheduler| share_held(scheduler, 600, 6000, peak));
+    let mean =
+        |scheduler| (1..=4).map(|seed| share_held(seed, scheduler, 600, 6000, peak)).sum::<f64>() / 4.0;
+    let [rounds, fifo] = [Scheduler::Rounds, Scheduler::Fifo].map(mean);
     assert!(rounds > 0.85 && fifo < 0.6, "{rounds} against {fifo}");
 }
 
 /// Windows of this size would let two thirds through, if they did not stretch.
 #[test]
 fn on_harsh_hosts_the_window_does_not_cap_the_rate() {
-    let share = share_held(Scheduler::Rounds, 4, 3000, "{ share = 1, range = [0, 50000] }");
+    let share = share_held(1, Scheduler::Rounds, 4, 3000, "{ share = 1, range = [0, 50000] }");
     assert!(share > 0.85, "{share}");
 }

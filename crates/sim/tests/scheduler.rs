@@ -123,7 +123,7 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
     let ((_, near), (_, [far])) = (cell::<4>(&story, 0), cell(&story, 5));
     story.commit(near[0], txn().add("berth", 1));
     let mut tickets = vec![story.submit(far, txn().add("berth", 1))];
-    for number in 0..80 {
+    for number in 0..200 {
         tickets.push(story.submit(near[number % 4], txn().add("berth", 1).work(ms(1))));
         story.run_for(ms(1) / 20);
     }
@@ -131,7 +131,7 @@ fn trap_8_a_parked_request_whose_object_has_left_climbs() {
     tickets.push(story.submit(far, txn().add("berth", 1)));
     tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
     assert!(story.reached(Rare::HeldRequestClimbs) > 0);
-    story.expect("berth", 83);
+    story.expect("berth", 203);
 }
 
 #[test]

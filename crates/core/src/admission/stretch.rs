@@ -8,10 +8,10 @@ use crate::types::Time;
 use std::time::Duration;
 
 /// Where a processor is the limit, a wider window only lengthens the stays. This ends that.
-const MOST: f32 = 6.0;
+const MOST: f32 = 4.0;
 /// It is reviewed after so many usual stays, once so many requests have left the window.
 const PERIOD: u32 = 2;
-const FEWEST_STAYS: u32 = 64;
+const FEWEST_STAYS: u32 = 16;
 
 pub(super) struct WindowStretch {
     factor: f32,
@@ -74,6 +74,6 @@ mod tests {
 
     #[test]
     fn a_window_follows_the_stays_within_bounds() {
-        assert_eq!([10, 25, 50, 500].map(|ms| settled(Duration::from_millis(ms))), [1.0, 1.0, 2.0, 6.0]);
+        assert_eq!([10, 25, 50, 500].map(|ms| settled(Duration::from_millis(ms))), [1.0, 1.0, 2.0, 4.0]);
     }
 }
