@@ -16,6 +16,8 @@
 | [Finding 7](../audit.md): large values paused commits for over 10 s | Its seed and its later episodes, once | Not seen. All promises were kept, and the longest wait was 8.5 s |
 | [Finding 8](../audit.md): large values cost a view | Four writers of 15 MB on 7 nodes in sites 40 ms apart, three times for 20 s | Not seen. The view stayed |
 | [`large_values.rs` got `Unknown`](../changed-tests.md) on a busy disk | Five times, but on a disk in memory | Not seen. A disk that stalls for longer than the lease would rightly cause it |
+| In `a_frozen_node_that_returns_beside_its_stand_in_...`, a process that had just been started refused connections for 90 s, at a load of 150. Its log was not kept | 350 times at f52bcaeb, most of them 24 at once on four cores | Not seen |
+| `a_pipeline_that_waits_twice_is_withdrawn_...` ran its write though the client had closed, at a load of 150 and the lowest priority | 40 tries at 44a5dffb | Not seen. The test gives its node a second to see the close |
 | `a_caller_that_only_leaves_callbacks_is_held_back` ran out of 60 s | Seven times | **Slow work,** as far as we can tell. All passed: two in 7 s, with 3 s of processor time, and five in about a minute, with 40 s. Why it has two speeds was not traced |
 
 **Cause.** Unknown for those that were not seen. They need not share one, and some may be the harness's, or fixed since.
