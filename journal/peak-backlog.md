@@ -81,6 +81,19 @@ So a lap has 26 ms of moves between cells, and the hottest object's handoffs fil
 - **Looking only at the line's oldest 2,000,** with the rest still in it: 126k to 134k. Each round still paid for the whole line.
 - **A tick of 6 ms, for the pacer's 8.5.** The machine could not afford it, and p99 rose to 260 to 300 ms.
 
+## Whole runs
+Release builds, in three rounds, in turn ([data](../results/peak-backlog.csv)). Harbor ran for 60 s and the floor for 10, and all verified. 9ab086d8 still had a line of 3,000 and a window that may stretch sixfold. Brackets have the percent stolen, where it was over 1.
+
+| p99, or the share given up | 331f7e90 | 9ab086d8 | The floor |
+|---|--:|--:|--:|
+| Flat | 54% (29); 50; 82 (9) | 146 (18); 51; 52 | 66 (16); 41; 40 |
+| Peak | 58% (27); 76; 102 (3.6) | 4% (9.6); 74; 72 | 47; 51; 47 |
+
+- **Only the second round had a quiet host for both builds, and there they are alike.** The old build did not fall into its second state in it. So these runs show that nothing was lost, and the gain shows only behind a backlog.
+- After a stop of 0.5 s a quiet host committed 203k in the next second, and p99 was 72 ms two seconds after that. Another such run was behind from its start, and committed 116k to 137k. Its stolen time was not recorded.
+- At 2.4 times the rate the run cost 130 µs a commit. Its counts by second are of when transactions were due, so it does not show what rate was committed.
+- [The cheaper wake-ups](usual-lines.md) show as 3 to 5 µs at the members, and the peak's hubs took 3 to 4 more. We did not find out why.
+
 ## On harsh hosts, in the simulator
 These changes turned both tests of `rounds.rs` on harsh hosts red. Each cell is the percent of the offered rate that the third second held, on four seeds.
 
