@@ -3,7 +3,7 @@
 Random faults found no wrong answer in 86b2857. Reading its code with intent to break it, and checking each promise from outside, found bugs 1 to 100.
 Each has a file: who found it, how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
 
-An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../README.md#known-issues). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
+An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../docs/known-issues.md). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
 A *limit* is a bug with a proof that no design can mend it. It keeps its test, and [the limits](../../docs/limits.md) state it.
 
 ## Lost data and wrong answers
