@@ -1633,3 +1633,25 @@ A backup that began during a flush had the right keys, but its writer went on, s
 ### Repeated at f52bcaeb
 That has the code of 243c3007, on which the last two histories ran. The audit kept every promise on 5 nodes with spreading, stores, streams and a mirror (seed 247124, 17,979 acknowledged).
 A run on 7 with `--large 1` (seed 897127) has **no verdict:** our limit of 330 s ended it before its check. Its rolling restart was slow, since each node took 17 to 26 s to get its tables back.
+
+## The last check of the round
+10 January 2027, for 46a7d4b4 and all that came after it.
+
+### The seeds, written down beforehand
+None of these had been run when this was written. The first 2,000 run early, to find trouble while it can be fixed. The other 20,000 run once, on the last code.
+
+| `harbor sim` | Early: from | So many | Last: from | So many |
+|---|--:|--:|--:|--:|
+| With no flag | 7200000300 | 400 | 7300000000 | 5,000 |
+| `--handovers` | 7201000300 | 250 | 7301000000 | 2,500 |
+| `--long-partitions` | 7202000350 | 150 | 7302000000 | 1,500 |
+| `--stand-ins` | 7203000350 | 150 | 7303000000 | 1,500 |
+| `--hung-disks` | 7204000350 | 150 | 7304000000 | 1,500 |
+| `--waiting` | 7205000350 | 150 | 7305000000 | 1,500 |
+| `--resizing` | 7206000350 | 150 | 7306000000 | 1,500 |
+| `--feed` | 7207000350 | 150 | 7307000000 | 1,500 |
+| `--guests` | 7208000350 | 150 | 7308000000 | 1,500 |
+| `--collections` | 7209000380 | 200 | 7309000000 | 1,000 |
+| `--arrivals` | 7210000350 | 100 | 7310000000 | 1,000 |
+
+Beside those, the last code gets 200 runs of `random::wear` from 7311000000, and 100 draws of `--stability` from 7312000000.
