@@ -8,12 +8,9 @@ import pytest
 from conftest import Spawn
 
 
-@pytest.mark.parametrize(
-    ("document", "runs"), [("README.md", 2), ("docs/python.md", 1), ("docs/streams.md", 1)]
-)
-def test_the_examples_run(spawn: Spawn, document: str, runs: int) -> None:
+@pytest.mark.parametrize("document", ["docs/python.md", "docs/streams.md"])
+def test_the_examples_run(spawn: Spawn, document: str) -> None:
     text = (Path(__file__).parents[2] / document).read_text()
-    blocks = [block for block in re.findall("```python\n(.*?)```", text, re.DOTALL) if "redis" not in block]
+    blocks = re.findall("```python\n(.*?)```", text, re.DOTALL)
     assert blocks
-    for _ in range(runs):
-        assert spawn(sys.executable, "-c", "\n".join(blocks)).wait() == 0
+    assert spawn(sys.executable, "-c", "\n".join(blocks)).wait() == 0

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use tempfile::TempDir;
 
-const MOST_README_WORDS: usize = 1600;
+const MOST_README_WORDS: usize = 1000;
 
 /// These wait to be split. Take one off when it is, and never add one.
 const LONG_FILES: &[&str] = &["harbor/src/body/tx.rs"];

@@ -50,6 +50,16 @@ fn the_redis_py_example() {
 }
 
 #[test]
+fn the_example_of_the_guide() {
+    let Some(mut python) = python_with_redis() else { return };
+    let cluster = Cluster::start(1);
+    let guide = std::fs::read_to_string(repository("docs/redis.md")).unwrap();
+    let example = guide.split_once("```python\n").unwrap().1.split_once("```").unwrap().0;
+    output(python.arg("-c").arg(example.replace("6379", &port(&cluster, 0))));
+    assert_eq!(cluster.client(0).ask("HLEN berth:7"), ":1");
+}
+
+#[test]
 fn the_jedis_example() {
     let Some(mut java) = java_with_jedis() else { return };
     let cluster = Cluster::start(3);
