@@ -11,7 +11,7 @@ A client that trickled its request held up all large ones, and 29 that never rea
 
 **Fix.** One connection at a time has a pass to go beyond the bound, both ways (`crates/redis/src/server/room.rs`). It also passes the budget for replies, whose holders may be waiting for the pass. So it waits only for its own client.
 If others wait, it makes way after a second: a reserve of 256 MiB covers what it holds, and it goes to the end of the line. A pop that cannot read ahead [waits on, and catches up before it takes an item](14-closed-connection-takes-item.md).
-Memory is bounded, so clients that stall can still fill it all. Then either they are closed, or others wait for ever. [Those that are in the way](../../docs/redis.md#when-the-buffers-are-full) are closed.
+Memory is bounded, so clients that stall can still fill it all. Then either they are closed, or others wait for ever. [Those that are in the way](../redis-edges.md#when-the-buffers-are-full) are closed.
 Spilling to disk was not built. It needs a bound too, and would share the disk with the log.
 
 **Test.** In `crates/redis/src/server/tests.rs`: `requests_and_replies_that_find_no_room_wait_for_it`, `clients_that_send_all_before_they_read_do_not_wait_for_each_other`, `clients_that_never_read_keep_no_pipeline_out`,
