@@ -198,7 +198,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The Redis protocol](redis.md), [databases](databases.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md), [its edges](redis-edges.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |
 | [Python](python.md) | Bodies in greenlets on the node's own threads, and what the GIL costs |
 | [Strangers](strangers.md), [Lua's advisories](lua-advisories.md), [TLS](tls.md), [bad objects](bad-objects.md) | What a hostile caller can take from a node |
-| [Upgrades](upgrades.md), [format 31](format-31.md), [room for a copy](room.md), [backups](backups.md), [salvage](salvage.md), [its collections](salvage-by-checksums.md), [those whose keys are lost](salvage-of-rootless-collections.md), [observing](observing.md), [advice](advice.md), [local clusters](local-clusters.md) | The operator's side |
+| [Upgrades](upgrades.md), [format 31](format-31.md), [room for a copy](room.md), [backups](backups.md), [salvage](salvage.md), [its collections](salvage-by-checksums.md), [those whose keys are lost](salvage-of-rootless-collections.md), [observing](observing.md), [advice](advice.md), [what the runbook leaves out](runbook-edges.md), [local clusters](local-clusters.md) | The operator's side |
 
 | How we know | |
 |---|---|

@@ -8,7 +8,7 @@
 
 **Cause.** Only `docs/promises.md` excluded copies from before a removal under a format older than 30. The changelog also lacked the new refusals and return types.
 
-**Fix.** The changelog has those steps since 825403a3, and [the runbook's](../../docs/runbook.md#upgrading) now say to destroy such copies.
+**Fix.** The changelog has those steps since 825403a3, and [the runbook's](../../docs/upgrading.md) now say to destroy such copies.
 
 **Test.** None: only documents changed, and such copies can still start if they are kept.
 
