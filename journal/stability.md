@@ -167,3 +167,19 @@ Since then, 10211, 10095, 10161 and 10107 have become stable; we ran only nine o
 These were missed then too, before [slow members rested at the root](slow-members.md):
 - **`limp`'s 0.5 s.** At full size, in four seeds, the berth's other users waited 188 to 340 ms at most, but the cold stream 378, 418, 500 and **623**. We think that it meets several of the slow member's turns in a row.
 - **A very slow minority.** Before the throttle was mended, 1 of 48 seeds had a wait of 9.5 s, and other drafts up to 10.2, where the story allows 9. We have not run as many since.
+
+## What a draw is, and how it is judged
+- **The workload** has 3 to 600 nodes, in up to five sites that are 2 to 80 ms apart. Up to three streams use up to three hot spots, which may drift or
+  belong to a node, a rack or a site. A stream may only read, discover its objects, come in bursts, come from one node, or have bodies of up to 20 ms.
+- **It is feasible:** no object is over half busy. A write counts for its body and one round trip in a rack, and for the fetches that follow it if the body discovers its objects.
+- **The bystanders** are a further stream, from all nodes, that shares no object with it.
+- **The disturbance** is a cold start, a pause of one node for 1 s, the death of a role's holder, or 3 s of more than the busiest object can do.
+
+| A draw is | If |
+|---|---|
+| wrong | The history does not verify, or a node dies by itself |
+| collapsed | Anything is given up, or a stream's p99 is over 3 s, before the disturbance or 5 s after it |
+| not recovered | From 5 to 7 s after the disturbance, the workload's p99 is over 1.5 times that of the first 2 s, which end a second before it |
+| not isolated | In any 2 s, the bystanders' p99 is over twice their p99 alone. Only those that waited during a stall are left out: from the fault until all nodes serve again |
+
+Epochs are at least 4 ms apart in these runs, as on the reference cluster. To look closer at a draw, run its seed alone, and give the file that it prints to `harbor sim FILE --epoch-interval-us 4000`.
