@@ -30,4 +30,4 @@ The root's collector reads the marker every 5 s. It finishes a flush that has co
 Between steps 1 and 2, clients' transactions are *held up*: they [stay open](bugs/1715-exit-in-a-flush-drops-open-writes.md), and [one of each node's](bugs/1712-flush-refuses-a-guests-writes.md) waits at its hub for all.
 A node whose transactions wait so is out of service, and [requests that clients abandon](abandoned-requests.md) meanwhile do not run.
 
-A restore to a moment in step 3 gives the state before the flush, without what was written since. [The figures](spreading.md#measured) are with those of the other pauses.
+A restore to a moment in step 3 gives [the state that clients saw then](bugs/2260-moment-in-a-flush-lacks-other-writes.md). [The figures](spreading.md#measured) are with those of the other pauses.

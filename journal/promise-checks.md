@@ -1564,7 +1564,7 @@ The tick of 6 ms came after that, and was only read. It loosens the bounds in `c
 
 ## With handovers, spreading and streams
 10 January 2027, for what came after 331f7e90. No acknowledged write was lost, no read was stale, and nothing took effect twice. **Two runs failed,** since a restarted node did not become ready. That is mended.
-Reading found two more bugs, which are open: [2260](bugs/2260-moment-in-a-flush-lacks-other-writes.md) and [2261](bugs/2261-keys-in-a-script-starts-a-backup-over.md).
+Reading found two more bugs: [2260](bugs/2260-moment-in-a-flush-lacks-other-writes.md) and [2261](bugs/2261-keys-in-a-script-starts-a-backup-over.md).
 
 These were optimized dev builds, on a machine with a load of 80 to 150, so the waits mean little. All checks but the audit and the simulator are throwaway scripts. To spread, the data needed only 1 MiB.
 

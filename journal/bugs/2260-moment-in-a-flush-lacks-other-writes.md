@@ -1,6 +1,6 @@
 # 2260. An archive lacks the moments in a flush, though clients wrote in them
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** [The check of the promises](../promise-checks.md#with-handovers-spreading-and-streams), by reading, and then on three nodes.
 
@@ -10,6 +10,13 @@ No moment after the end lacks anything.
 
 **Cause.** `serves_clients` in `crates/harbor/src/backup/archive/replay.rs` is from when nobody could write beside such a marker.
 
-**Proposed fix,** not tried. For a flush, leave out the keys that its marker has deleted, and their collections, as a salvage does. For a prefix, skip the patches of its keys and of the restore's parts.
+**Fix.** One rule: a moment has each key as clients could last see it. A key is gone if a flush has deleted it, is as it was before if a restore has shut clients out of it, and is otherwise as it is stored.
+So the state in a flush is the stored one, less the marker's keys. That in the restore of a prefix is made of two stored states. Each key takes its collection's parts along, as in an excerpt (`backup/selection.rs`).
 
-**Test.** None.
+To skip the restore's patches, as was first proposed, would not do. The restore and the clients both write the garbage list, so its later patches would not fit. And a list that names a collection from before would have it collected.
+
+**Elsewhere.** A salvage already left out a flush's keys. In any restore it says that it has no whole state.
+
+**Test.** `a_moment_in_a_flush_has_what_clients_wrote_in_it_and_none_of_its_keys` and `a_moment_in_the_restore_of_a_prefix_has_its_keys_from_before_and_all_that_clients_wrote_to_others` in `crates/harbor/src/backup/archive/replay/tests.rs`. Each restores the midst, as the latest state and as an earlier one.
+
+**Cost.** Such a moment reads the full backup once more, and one in a restore makes two states. Other moments cost the same.

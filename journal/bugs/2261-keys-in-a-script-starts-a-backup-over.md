@@ -1,6 +1,6 @@
 # 2261. A script that calls `KEYS` starts a backup over
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** [The check of the promises](../promise-checks.md#with-handovers-spreading-and-streams), by reading, and then on five nodes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The script writes the marker of a flush that is about to begin. `crates/harbor/src/backup/archive/instalments.rs` gives up at any patch of the marker.
 
-**Proposed fix,** not tried. Apply those patches, as `replay.rs` does, and give up only where `serves_clients` is false.
+**Fix.** It gives up at none. No snapshot begins in the midst of a flush or a restore, so each instalment is of a whole state, and the patches between two are exact whoever wrote them.
 
-**Test.** None.
+**Test.** `a_backup_goes_on_through_a_script_that_lists_keys_and_through_a_flush` in `crates/harbor/src/backup/archive/instalments.rs`.
+
+**Cost.** After a flush or a restore, the backup holds an entry in memory for each object that that wrote.

@@ -763,7 +763,7 @@ At e4d223f it was busy during the first two.
 | [2200](2200-feed-denies-an-expiry.md) | The feed says that a key had not expired, if a collection takes its place | fixed |
 | [2201](2201-json-key-that-finds-no-row.md) | A key or a row that `TABLE.RANGE` gives is taken for another when it is given back | fixed |
 | [2230](2230-close-waits-behind-a-slow-drain.md) | Under TLS, a write counts twice if its client's close waits behind megabytes of pipeline | fixed |
-| [2260](2260-moment-in-a-flush-lacks-other-writes.md) | An archive lacks the moments in a flush, though clients wrote in them | open |
-| [2261](2261-keys-in-a-script-starts-a-backup-over.md) | A script that calls `KEYS` starts a backup over | open |
+| [2260](2260-moment-in-a-flush-lacks-other-writes.md) | An archive lacks the moments in a flush, though clients wrote in them | fixed |
+| [2261](2261-keys-in-a-script-starts-a-backup-over.md) | A script that calls `KEYS` starts a backup over | fixed |
 | [2390](2390-key-outlives-a-flush-by-chance.md) | A key may outlive a flush by chance | open |
 | [2400](2400-spread-data-swamps-crowded-machines.md) | Spread data can swamp crowded machines, and calls then fail with no fault | open |

@@ -88,7 +88,7 @@ pub(super) fn ending(harbor: &Harbor, mode: Mode) -> Transaction<'_> {
     Marker::transaction(harbor, mode).ending_flush()
 }
 
-pub(super) fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
+pub(crate) fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
     // To wait for another flush is an outage, in which a client may give up.
     let _held = harbor.node().restore_check.held.clone();
     Marker::transaction(harbor, Mode::Write).withdraw_with(cancel).run(|tx| match read_marker(tx)? {
@@ -99,7 +99,7 @@ pub(super) fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
 }
 
 /// Once this has committed, the views before the announcement are over.
-fn commit(
+pub(crate) fn commit(
     harbor: &Harbor,
     closing: Marker,
     what: Flushed,

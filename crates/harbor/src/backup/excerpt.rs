@@ -6,13 +6,11 @@ use super::archive::{Archive, RestorePoint};
 use super::file::{Contents, Reader, check_rereadable, milestone_of, verify};
 use super::format::Milestone;
 use super::save::encode;
+use super::selection::KeySelection;
 use crate::api::Entry;
 use crate::encoding::database::Database;
-use crate::encoding::envelope::Envelope;
+use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
-use crate::tree::memory::MemoryParts;
-use crate::tree::{PartId, garbage, id_of};
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsRawFd;
@@ -48,33 +46,10 @@ impl Excerpt {
     pub fn only(self, prefix: impl AsRef<[u8]>) -> Result<Excerpt> {
         check_rereadable(&self.path)?;
         let prefix = prefix.as_ref();
-        let is_wanted =
-            |entry: &Entry| entry.as_key().is_in(Database::SHARED) && entry.key.starts_with(prefix);
-        let (mut collections, mut lists) = (BTreeSet::new(), Vec::new());
-        for page in self.pages()? {
-            for entry in page? {
-                collections.extend(id_of(entry.envelope.kind, &entry.value).filter(|_| is_wanted(&entry)));
-                lists.extend(
-                    PartId::of(entry.as_key()).is_some_and(PartId::lists_garbage).then_some(entry.value),
-                );
-            }
-        }
-        // A collection's dropped parts come with it, and a sorted set still needs them.
-        let mut dropped = MemoryParts::default();
-        garbage::add_listed(&mut dropped, &lists, &collections)?;
-        let dropped = dropped.parts.into_iter().map(|(id, list)| Entry {
-            key: id.key().name.into(),
-            value: list.to_vec(),
-            envelope: Envelope::default(),
-            hidden: true,
-        });
-        let is_kept = |entry: &Entry| match PartId::of(entry.as_key()) {
-            Some(part) => collections.contains(&part.collection()),
-            None => is_wanted(entry),
-        };
-        let pages = self.pages()?.map(|page| Ok(Vec::from_iter(page?.into_iter().filter(is_kept))));
-        let only =
-            Excerpt::written_by(|sink| encode(None, pages.chain([Ok(dropped.collect())]), sink).map(drop))?;
+        let is_wanted = |key: Key| key.is_in(Database::SHARED) && key.name.starts_with(prefix);
+        let mut selection = KeySelection::default();
+        let pages = selection.take(&|| self.pages(), is_wanted)?.chain([Ok(selection.garbage_list())]);
+        let only = Excerpt::written_by(|sink| encode(None, pages, sink).map(drop))?;
         // Of two prefixes, the longer counts.
         let prefix =
             self.prefix.clone().filter(|earlier| earlier.starts_with(prefix)).unwrap_or(prefix.into());

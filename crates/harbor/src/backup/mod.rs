@@ -35,6 +35,7 @@ mod orphans;
 pub(crate) mod restore;
 pub(crate) mod salvage;
 pub(crate) mod save;
+mod selection;
 pub(crate) mod tables;
 mod taken;
 

@@ -2,9 +2,10 @@
 //!
 //! A snapshot ends with its view. So a backup that has been interrupted takes the rest in *instalments*: each is a new snapshot,
 //! from the id at which the last broke off. Meanwhile it fetches the patches, which bring the earlier ones up to the last one's state.
+//! No snapshot begins in the midst of a restore or a flush, so one that comes between two instalments is only more patches.
 
 use super::followed::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
-use super::replay::{patched, patches};
+use super::patched::{Patched, patches};
 use crate::api::{Entry, Harbor};
 use crate::backup::draft::Draft;
 use crate::backup::file::{Contents, Reader, milestone_of};
@@ -12,7 +13,6 @@ use crate::backup::format::Milestone;
 use crate::backup::save::{MAX_ATTEMPTS, encode};
 use crate::config::random_bytes;
 use crate::encoding::keys::Hasher;
-use crate::encoding::marker::MARKER;
 use crate::error::{Error, Result};
 use crate::feed::{Position, policy};
 use harbor_core::ObjectId;
@@ -116,13 +116,10 @@ fn in_instalments(cluster: &dyn Followed, lease: &mut PatchLease, mut draft: Dra
             .into_iter()
             .flat_map(|(end, it)| pages_before(it, end, hasher)))
     };
-    let pages = patched(hasher, full, &|take| {
+    let state = Patched::new(hasher, &full, &|take| {
         each_commit(&spool, |commit| {
             for patch in patches(commit).filter(|_| commit.position <= taken.position) {
                 let patch = patch?;
-                if patch.object == hasher.id(MARKER) {
-                    return Err(Error::BackupInterrupted("a restore or a flush has come between".into()));
-                }
                 if commit.position > instalments[place_of(patch.object)].taken.position {
                     take(commit, patch)?;
                 }
@@ -130,7 +127,7 @@ fn in_instalments(cluster: &dyn Followed, lease: &mut PatchLease, mut draft: Dra
             Ok(())
         })
     })?;
-    encode(Some(taken), pages, |bytes| draft.append(&bytes))?;
+    encode(Some(taken), state.pages()?, |bytes| draft.append(&bytes))?;
     draft.commit()
 }
 
@@ -250,13 +247,14 @@ fn path_of(unnamed: &File) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Queue;
+    use crate::api::flush::Flushed;
+    use crate::{Cancel, Queue};
     use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
     const KEYS: u32 = 30_000;
 
-    /// Each download breaks off in its third frame, and many keys change meanwhile.
-    struct Restless(Harbor, AtomicU32);
+    /// Each download breaks off in its third frame, and many keys change meanwhile. The function is called before each.
+    struct Restless(Harbor, AtomicU32, fn(&Harbor, u32));
 
     impl Followed for Restless {
         fn keep_patches(&self) -> Result<()> {
@@ -269,6 +267,7 @@ mod tests {
 
         fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
             let (round, mut frames) = (self.1.fetch_add(1, SeqCst), 0);
+            self.2(&self.0, round);
             self.0.atomically(move |tx| {
                 for number in (round..KEYS).step_by(97) {
                     tx.set_raw(format!("ship {number}"), format!("{:100}", round))?;
@@ -288,8 +287,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_backup_that_is_interrupted_again_and_again_has_the_state_of_its_last_instalment() {
+    /// The backup must have the state of its last instalment, and begin anew only after its first download.
+    fn back_up_restless(between: fn(&Harbor, u32)) -> (Harbor, tempfile::TempDir) {
         let dir = tempfile::tempdir().unwrap();
         let (node, file) = (Harbor::open(dir.path().join("node")).unwrap(), dir.path().join("backup"));
         for first in (0..KEYS).step_by(5000) {
@@ -299,8 +298,9 @@ mod tests {
                 .run(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, format!("{key:100}"))))
                 .unwrap();
         }
-        let cluster = Restless(node.clone(), 0.into());
-        save(&cluster, &file, |_| {}).unwrap();
+        let (cluster, beginnings) = (Restless(node.clone(), 0.into(), between), AtomicU32::new(0));
+        save(&cluster, &file, |_| _ = beginnings.fetch_add(1, SeqCst)).unwrap();
+        assert_eq!(beginnings.into_inner(), 1);
         assert!(cluster.1.into_inner() as usize > MAX_ATTEMPTS);
         let sorted = |pages: &mut dyn Iterator<Item = Result<Vec<Entry>>>| {
             let mut entries = Vec::from_iter(pages.flat_map(Result::unwrap));
@@ -308,6 +308,22 @@ mod tests {
             entries
         };
         assert!(sorted(&mut Reader::open(&file).unwrap()) == sorted(&mut node.admin().backup()));
+        (node, dir)
+    }
+
+    #[test]
+    fn a_backup_goes_on_through_a_script_that_lists_keys_and_through_a_flush() {
+        back_up_restless(|node, round| {
+            drop(node.internal().alone(b"crane", &Cancel::new()).unwrap());
+            if round == MAX_ATTEMPTS as u32 {
+                node.internal().flush(Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
+            }
+        });
+    }
+
+    #[test]
+    fn a_backup_that_is_interrupted_again_and_again_has_the_state_of_its_last_instalment() {
+        let (node, _dir) = back_up_restless(|_, _| {});
         let has_patches = || node.admin().feed_policy().unwrap().has_patches();
         assert!(!has_patches());
 

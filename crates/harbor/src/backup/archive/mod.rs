@@ -12,6 +12,7 @@ mod changes;
 pub(crate) mod followed;
 pub(crate) mod follower;
 pub(crate) mod instalments;
+mod patched;
 mod point;
 mod replay;
 
@@ -21,7 +22,6 @@ pub use point::RestorePoint;
 use super::draft::Draft;
 use super::file::{milestone_of, verify};
 use super::format::Milestone;
-use super::save::encode;
 use crate::error::{Error, Result};
 use crate::feed::Position;
 use changes::ChangesHead;
@@ -104,8 +104,8 @@ impl Archive {
             let resumes = resumes.map_or(String::new(), |next| format!(", and then none until {next}"));
             return Err(self.unusable(format!("it has the states up to {end}{resumes}")));
         }
-        let (reached, full) = (plan.reached, self.path(start.position, FULL));
-        encode(Some(reached), plan.pages(&full)?, sink).map(|_| reached)
+        let reached = plan.reached;
+        plan.write(&self.path(start.position, FULL), sink).map(|()| reached)
     }
 
     fn last_full_backup_before(&self, point: RestorePoint) -> Result<Milestone> {

@@ -1,22 +1,20 @@
-//! Applying patches to a full backup.
+//! Which commits make the state at a point.
 //!
-//! Patches are of all that is stored, so nothing here knows of collections, tables, tokens or Redis's databases. But a restore or a
-//! flush is many transactions, and no client sees the states between them. A point in their midst stands for the state before.
+//! A restore or a flush is many transactions, and clients commit between them. So a point in their midst has **each key as clients
+//! could last see it**: gone if a flush has deleted it, as it was before if a restore has shut them out of it, and else as it is stored.
 
+use super::patched::{Patched, marker_in, misfit, patches};
 use super::point::RestorePoint;
 use super::{Chain, changes};
-use crate::api::Entry;
-use crate::api::scan::Listing;
 use crate::backup::file::Reader;
 use crate::backup::format::Milestone;
-use crate::encoding::keys::{self, Hasher};
-use crate::encoding::marker::{MARKER, Marker, Phase};
-use crate::error::{Error, Result};
+use crate::backup::save::encode;
+use crate::backup::selection::KeySelection;
+use crate::encoding::keys::Hasher;
+use crate::encoding::marker::{MARKER, Marker, Phase, Wall};
+use crate::error::Result;
 use crate::feed::Position;
-use harbor_core::ObjectId;
-use harbor_core::feed::{NotedCommit, Notes};
-use harbor_core::patch::Patch;
-use rustc_hash::FxHashMap;
+use harbor_core::feed::NotedCommit;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::Path;
 
@@ -27,15 +25,24 @@ pub(super) struct Plan<'a> {
     hasher: Hasher,
     /// The last commit that is to be applied, or the full backup.
     pub reached: Milestone,
+    unfinished: Option<Unfinished>,
     /// Whether a commit follows the point.
     pub has_passed_point: bool,
+}
+
+/// What is under way, while clients are served.
+#[derive(Clone, Copy)]
+enum Unfinished {
+    Flush,
+    /// The restore of one prefix, with the last commit before it could write.
+    Restore(Wall, Position),
 }
 
 impl<'a> Plan<'a> {
     pub fn new(start: Milestone, chain: &'a Chain, point: RestorePoint) -> Result<Plan<'a>> {
         let hasher = Hasher::with_keys(chain[0].1.id_keys);
-        let marker = hasher.id(MARKER);
-        let (mut reached, mut markers_bucket) = (start, Vec::new());
+        let markers_object = hasher.id(MARKER);
+        let (mut reached, mut unfinished, mut markers_bucket) = (start, None, Vec::new());
         let flow = each_commit(chain, start.position, |commit| {
             let state = Milestone { position: commit.position, unix_millis: commit.date };
             if point.is_passed_at(state) {
@@ -43,23 +50,56 @@ impl<'a> Plan<'a> {
             }
             for patch in patches(commit) {
                 let patch = patch?;
-                if patch.object == marker {
+                if patch.object == markers_object {
                     markers_bucket = patch.apply(&markers_bucket).ok_or_else(|| misfit(commit))?;
                 }
             }
-            reached = if serves_clients(&markers_bucket) { state } else { reached };
+            unfinished = match (marker_in(&markers_bucket).filter(has_begun), unfinished) {
+                (None, _) => None,
+                (Some(marker), _) if marker.is_flush() => Some(Unfinished::Flush),
+                // All clients are shut out.
+                (Some(Marker { wall: None, .. }), _) => return Ok(Continue(())),
+                (Some(_), Some(Unfinished::Restore(..))) => unfinished,
+                (Some(Marker { wall: Some(wall), .. }), _) => {
+                    Some(Unfinished::Restore(wall, reached.position))
+                }
+            };
+            reached = state;
             Ok(Continue(()))
         });
         let has_passed_point = flow?.is_break();
-        Ok(Plan { start: start.position, chain, hasher, reached, has_passed_point })
+        Ok(Plan { start: start.position, chain, hasher, reached, unfinished, has_passed_point })
     }
 
-    /// The entries of the state that it has reached. They are in the same order each time, so a restore can be repeated.
-    pub fn pages(self, full: &Path) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<>> {
-        let full = full.to_owned();
-        patched(self.hasher, move || Reader::open(&full), &|take| {
+    /// Writes a backup of the state that it has reached. That is the same each time, so a restore can be repeated.
+    pub fn write(self, full: &Path, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
+        let full = || Reader::open(full);
+        let (stored, taken) = (self.stored_at(self.reached.position, &full)?, Some(self.reached));
+        let mut selection = KeySelection::default();
+        let written = match self.unfinished {
+            None => encode(taken, stored.pages()?, sink),
+            Some(Unfinished::Flush) => {
+                let left = selection.take(&|| stored.pages(), |_| true)?;
+                encode(taken, left.chain([Ok(selection.garbage_list())]), sink)
+            }
+            Some(Unfinished::Restore(wall, before)) => {
+                let earlier = self.stored_at(before, &full)?;
+                let outside = selection.take(&|| stored.pages(), |key| !wall.encloses(key))?;
+                let within = selection.take(&|| earlier.pages(), |key| wall.encloses(key))?;
+                encode(taken, outside.chain(within).chain([Ok(selection.garbage_list())]), sink)
+            }
+        };
+        written.map(drop)
+    }
+
+    fn stored_at<'f>(
+        &self,
+        last: Position,
+        full: &'f dyn Fn() -> Result<Reader>,
+    ) -> Result<Patched<'f, Reader>> {
+        Patched::new(self.hasher, full, &|take| {
             let flow = each_commit(self.chain, self.start, |commit| {
-                if commit.position > self.reached.position {
+                if commit.position > last {
                     return Ok(Break(()));
                 }
                 patches(commit).try_for_each(|patch| take(commit, patch?)).map(Continue)
@@ -67,47 +107,6 @@ impl<'a> Plan<'a> {
             flow.map(drop)
         })
     }
-}
-
-/// Gives each patch that is to be applied, in order, with its commit.
-pub(super) type EachPatch<'a> = &'a dyn Fn(&mut dyn FnMut(&NotedCommit, Patch) -> Result<()>) -> Result<()>;
-
-/// The entries of a `full` backup, after some patches. The objects that those write are held in memory.
-pub(super) fn patched<P: Iterator<Item = Result<Vec<Entry>>>, F: Fn() -> Result<P>>(
-    hasher: Hasher,
-    full: F,
-    each_patch: EachPatch,
-) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<P, F>> {
-    let (mut needs_old_value, mut saved, mut written) =
-        (FxHashMap::default(), FxHashMap::default(), FxHashMap::default());
-    each_patch(&mut |_, patch| {
-        needs_old_value.entry(patch.object).or_insert(patch.needs_old_value());
-        Ok(())
-    })?;
-    needs_old_value.retain(|_, needs| *needs);
-    for page in full()?.take_while(|_| !needs_old_value.is_empty()) {
-        let values = page?.into_iter().map(|entry| (hasher.id(entry.as_key()), entry.value));
-        saved.extend(values.filter(|(object, _)| needs_old_value.contains_key(object)));
-    }
-    each_patch(&mut |commit, patch| {
-        let old = written.remove(&patch.object).or_else(|| saved.remove(&patch.object));
-        written.insert(patch.object, patch.apply(&old.unwrap_or_default()).ok_or_else(|| misfit(commit))?);
-        Ok(())
-    })?;
-    let mut written: Vec<(ObjectId, Vec<u8>)> = written.into_iter().collect();
-    written.sort_unstable_by_key(|&(object, _)| object);
-    let objects = Vec::from_iter(written.iter().map(|&(object, _)| object));
-    let unchanged = full()?.map(move |page| {
-        let is_unchanged = |entry: &Entry| objects.binary_search(&hasher.id(entry.as_key())).is_err();
-        Ok(page?.into_iter().filter(is_unchanged).collect())
-    });
-    let marker = hasher.id(MARKER);
-    let changed =
-        written.into_iter().filter(move |&(object, _)| object != marker).map(move |(object, bucket)| {
-            let mut entries = Vec::new();
-            Listing::Backup.add_entries(&hasher, object, &bucket, &mut entries).map(|()| entries)
-        });
-    Ok(unchanged.chain(changed))
 }
 
 fn each_commit(
@@ -127,21 +126,10 @@ fn each_commit(
     Ok(Continue(()))
 }
 
-pub(super) fn patches(commit: &NotedCommit) -> impl Iterator<Item = Result<Patch<'_>>> {
-    let body = Notes::read(&commit.notes).next().map_or(&[][..], |(_, body)| body);
-    Patch::read(body).map(|patch| patch.ok_or_else(|| misfit(commit)))
+/// Whether its restore or flush may have written or deleted anything.
+fn has_begun(marker: &Marker) -> bool {
+    !matches!(marker.phase, Phase::Closing | Phase::ClosingToClear | Phase::ClosingToFlush)
 }
 
-/// Whether a cluster with this in the marker's object has yet to write or delete anything for a restore or a flush.
-fn serves_clients(bucket: &[u8]) -> bool {
-    let marker =
-        keys::find(bucket, MARKER).ok().flatten().and_then(|(_, place)| Marker::decode(&bucket[place]));
-    marker.is_none_or(|it| matches!(it.phase, Phase::Closing | Phase::ClosingToClear | Phase::ClosingToFlush))
-}
-
-fn misfit(commit: &NotedCommit) -> Error {
-    Error::Backup(format!(
-        "the commit at {} does not fit the state before it, so no later state can be made from that full backup",
-        commit.position
-    ))
-}
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,89 @@
+//! A backup, brought to a later state by patches.
+//!
+//! Patches are of all that is stored, so nothing here knows of collections, tables, tokens or Redis's databases.
+
+use crate::api::Entry;
+use crate::api::scan::Listing;
+use crate::encoding::envelope::Envelope;
+use crate::encoding::keys::{self, Hasher, Key};
+use crate::encoding::marker::{MARKER, Marker};
+use crate::error::{Error, Result};
+use harbor_core::ObjectId;
+use harbor_core::feed::{NotedCommit, Notes};
+use harbor_core::patch::Patch;
+use rustc_hash::FxHashMap;
+
+/// Gives each patch that is to be applied, in order, with its commit.
+pub(super) type EachPatch<'a> = &'a dyn Fn(&mut dyn FnMut(&NotedCommit, Patch) -> Result<()>) -> Result<()>;
+
+pub(super) struct Patched<'a, P> {
+    hasher: Hasher,
+    full: &'a dyn Fn() -> Result<P>,
+    /// The objects that the patches write, by their ids.
+    written: Vec<(ObjectId, Vec<u8>)>,
+    /// If the patches end in the midst of a restore or a flush.
+    marker: Option<Marker>,
+}
+
+impl<'a, P: Iterator<Item = Result<Vec<Entry>>>> Patched<'a, P> {
+    pub fn new(hasher: Hasher, full: &'a dyn Fn() -> Result<P>, each_patch: EachPatch) -> Result<Self> {
+        let (mut needs_old_value, mut saved, mut written) =
+            (FxHashMap::default(), FxHashMap::default(), FxHashMap::default());
+        each_patch(&mut |_, patch| {
+            needs_old_value.entry(patch.object).or_insert(patch.needs_old_value());
+            Ok(())
+        })?;
+        needs_old_value.retain(|_, needs| *needs);
+        for page in full()?.take_while(|_| !needs_old_value.is_empty()) {
+            let values = page?.into_iter().map(|entry| (hasher.id(entry.as_key()), entry.value));
+            saved.extend(values.filter(|(object, _)| needs_old_value.contains_key(object)));
+        }
+        each_patch(&mut |commit, patch| {
+            let old = written.remove(&patch.object).or_else(|| saved.remove(&patch.object));
+            let new = patch.apply(&old.unwrap_or_default()).ok_or_else(|| misfit(commit))?;
+            written.insert(patch.object, new);
+            Ok(())
+        })?;
+        let marker = written.remove(&hasher.id(MARKER)).and_then(|bucket| marker_in(&bucket));
+        let mut written = Vec::from_iter(written);
+        written.sort_unstable_by_key(|&(object, _)| object);
+        Ok(Patched { hasher, full, written, marker })
+    }
+
+    /// They are in the same order each time. The keys that a flush has deleted, and has yet to remove, are left out.
+    pub fn pages(&self) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<'_, 'a, P>> {
+        let is_flushed =
+            |key: Key, envelope: Envelope| self.marker.is_some_and(|it| it.has_deleted(key, envelope));
+        let is_unchanged = move |entry: &Entry| {
+            let object = self.hasher.id(entry.as_key());
+            self.written.binary_search_by_key(&object, |&(object, _)| object).is_err()
+                && !is_flushed(entry.as_key(), entry.envelope)
+        };
+        let unchanged = (self.full)()?.map(move |page| Ok(page?.into_iter().filter(is_unchanged).collect()));
+        let changed = self.written.iter().map(move |(object, bucket)| {
+            let mut entries = Vec::new();
+            Listing::Backup.add_entries(&self.hasher, *object, bucket, &mut entries)?;
+            // An entry of a backup has lost the mark by which a flush spares it.
+            let stored = |key: Key| keys::find(bucket, key).ok().flatten().map(|(envelope, _)| envelope);
+            entries.retain(|it| !stored(it.as_key()).is_some_and(|stored| is_flushed(it.as_key(), stored)));
+            Ok(entries)
+        });
+        Ok(unchanged.chain(changed))
+    }
+}
+
+pub(super) fn patches(commit: &NotedCommit) -> impl Iterator<Item = Result<Patch<'_>>> {
+    let body = Notes::read(&commit.notes).next().map_or(&[][..], |(_, body)| body);
+    Patch::read(body).map(|patch| patch.ok_or_else(|| misfit(commit)))
+}
+
+pub(super) fn marker_in(bucket: &[u8]) -> Option<Marker> {
+    keys::find(bucket, MARKER).ok().flatten().and_then(|(_, place)| Marker::decode(&bucket[place]))
+}
+
+pub(super) fn misfit(commit: &NotedCommit) -> Error {
+    Error::Backup(format!(
+        "the commit at {} does not fit the state before it, so no later state can be made from that full backup",
+        commit.position
+    ))
+}
