@@ -18,8 +18,11 @@ pub(crate) const TAKEN: Key = Key { name: b"backups taken", hidden: true };
 pub(crate) const HELD_BACK: Key = Key { name: b"held back", hidden: true };
 /// The [sighting](super::sighting) that stands for all those by other clocks.
 pub(crate) const FIRST_SIGHTING: Key = Key { name: b"first sighting", hidden: true };
+/// The [time](crate::encoding::keys::FlushTime) of the last flush that was begun.
+pub(super) const LAST_FLUSH: Key = Key { name: b"last flush", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 7] = [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING];
+pub(crate) const OWN_KEYS: [Key; 8] =
+    [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING, LAST_FLUSH];
 
 /// The keys of database 0, the parts of their collections, and the library's receipts.
 fn is_for_guests(key: Key) -> bool {

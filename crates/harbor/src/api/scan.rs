@@ -73,6 +73,8 @@ pub(crate) enum Listing {
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
     /// Marks are left out: one that came back would tell a watcher that its key had not been written.
     Backup,
+    /// The keys that this flush has yet to remove.
+    DeletedBy(Marker),
     /// All that there is, even in a half-restored cluster.
     Everything,
 }
@@ -96,12 +98,12 @@ impl Listing {
     ) -> Result<()> {
         for (key @ Key { name, hidden }, envelope, place) in hasher.sound_entries(object, bucket) {
             if key == MARKER
-                && !matches!(self, Listing::Everything)
+                && !matches!(self, Listing::Everything | Listing::DeletedBy(_))
                 && Marker::decode(&bucket[place.clone()]).is_some_and(|marker| !marker.is_flush())
             {
                 return Err(Error::Restoring);
             }
-            if self.shows(key, envelope) && !is_spoiled_list(key, &bucket[place.clone()]) {
+            if self.shows(key, envelope, bucket) && !is_spoiled_list(key, &bucket[place.clone()]) {
                 let (envelope, value) = match self {
                     Listing::Backup => undated(key, Envelope { mark: None, ..envelope }, &bucket[place]),
                     _ => (envelope, bucket[place].into()),
@@ -112,7 +114,7 @@ impl Listing {
         Ok(())
     }
 
-    fn shows(self, key: Key, envelope: Envelope) -> bool {
+    fn shows(self, key: Key, envelope: Envelope, bucket: &[u8]) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
             Listing::Values(database) => is_listed(database, key, envelope),
@@ -121,6 +123,7 @@ impl Listing {
             }
             Listing::Stored => !key.hidden,
             Listing::Backup => is_value && !OWN_KEYS.contains(&key),
+            Listing::DeletedBy(flush) => flush.has_deleted(key, bucket),
             Listing::Everything => true,
         }
     }
@@ -203,7 +206,7 @@ impl Harbor {
 
     pub(super) fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
         nesting::may_block().and(self.node().check_process())?;
-        if matches!(listing, Listing::Everything) {
+        if matches!(listing, Listing::Everything | Listing::DeletedBy(_)) {
             return self.ask_for_page(&scan, count);
         }
         let check = &self.node().restore_check;

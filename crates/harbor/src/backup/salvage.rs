@@ -230,7 +230,7 @@ fn entries_of(
     objects: impl Iterator<Item = ((ObjectId, Value), Moment)>,
     has_gaps: bool,
 ) -> Result<(Vec<DatedEntry>, Option<Moment>)> {
-    let (mut entries, mut of_bucket, mut marker, mut marks) = (Vec::new(), Vec::new(), None, Vec::new());
+    let (mut entries, mut of_bucket, mut marker, mut flushes) = (Vec::new(), Vec::new(), None, Vec::new());
     let mut marked_until = Moment::default();
     let markers_object = hasher.id(MARKER);
     for ((object, mut bucket), moment) in objects {
@@ -241,15 +241,14 @@ fn entries_of(
             (bucket, marked_until) = (hasher.replace(&bucket, MARKER, None)?, moment);
         }
         Listing::Backup.add_entries(hasher, object, &bucket, &mut of_bucket)?;
-        let mark_of = |entry: &Entry| keys::find(&bucket, entry.as_key()).ok()??.0.mark;
-        marks.extend(of_bucket.iter().map(mark_of));
+        flushes.extend(of_bucket.iter().map(|entry| keys::flush_of(&bucket, entry.as_key())));
         entries.extend(of_bucket.drain(..).map(|entry| (entry, moment)));
     }
     // A flush that has committed has deleted them all. But it may have ended in a gap, and not touched what came after.
-    let (phase, mut marks) = (marker.map(|marker| marker.phase), marks.into_iter());
+    let (phase, mut flushes) = (marker.map(|marker| marker.phase), flushes.into_iter());
     let flushed = entries.extract_if(.., |(entry, moment)| {
-        let envelope = Envelope { mark: marks.next().flatten(), ..entry.envelope };
-        marker.is_some_and(|marker| marker.has_deleted(entry.as_key(), envelope))
+        let written_in = flushes.next().flatten();
+        marker.is_some_and(|marker| marker.phase.dooms(entry.as_key()) && !marker.spares(written_in))
             && (!has_gaps || *moment <= marked_until)
     });
     let collections =

@@ -45,10 +45,9 @@ pub(crate) fn describe(watched: &Prefixes, held: &Objects, writes: &[(ObjectId, 
     });
     let mut body = Vec::new();
     for (key, sides) in entries.into_iter().filter(|(key, _)| is_told(*key)) {
-        let is_flushed =
-            |envelope| matches!(&markers, Some([Some(marker), _]) if marker.has_deleted(key, envelope));
+        let is_flushed = |value: &Bytes| matches!(&markers, Some([Some(marker), _]) if marker.has_deleted(key, &value.bucket));
         let [old, new] =
-            sides.map(|it| it.filter(|&(envelope, _)| envelope.has_value() && !is_flushed(envelope)));
+            sides.map(|it| it.filter(|(envelope, value)| envelope.has_value() && !is_flushed(value)));
         describe_key(
             &old,
             &new,

@@ -15,7 +15,6 @@ pub struct Envelope {
     /// The last millisecond, in Unix time, at which the key exists.
     pub expires: Option<i64>,
     /// Random bytes that last until the key is next written. Whoever finds the same again knows that it was not.
-    /// A write during a flush gets one unasked, in place of any that did not come from [`Tx::new_mark`](crate::Tx::new_mark).
     pub mark: Option<[u8; 8]>,
 }
 

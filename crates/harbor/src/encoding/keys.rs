@@ -17,6 +17,10 @@ pub(crate) const REDIS_SCRIPTS: &[u8] = b"\xffharbor:script:";
 /// How the key of a receipt of Redis begins. If it expires at a Unix time, it is from an older format, and has no stamp.
 pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
 
+/// Tells a flush from all others of its cluster: each has a later one than the last, whatever the clocks say.
+/// One that began before format 31 has 0.
+pub(crate) type FlushTime = i64;
+
 /// Hidden keys are the library's own. They never clash with a user's, and only backups list them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Key<'a> {
@@ -112,7 +116,7 @@ impl Hasher {
     pub(crate) fn mended(&self, object: ObjectId, bucket: &[u8]) -> Value {
         let mut bytes = Buffer::new();
         for (key, envelope, place) in self.sound_entries(object, bucket) {
-            append(&mut bytes, key, envelope, &bucket[place]);
+            append(&mut bytes, key, flush_of(bucket, key), envelope, &bucket[place]);
         }
         Value::from(&*bytes)
     }
@@ -140,6 +144,20 @@ impl Hasher {
         }
     }
 
+    /// Like [`Hasher::replace`], for a key that this flush is to spare.
+    #[cold]
+    pub(crate) fn replace_in_flush(
+        &self,
+        bucket: &[u8],
+        changed: Key,
+        (envelope, value): (Envelope, &[u8]),
+        flush: FlushTime,
+    ) -> Result<Value> {
+        let mut bytes = Buffer::from_slice(&self.replace(bucket, changed, None)?);
+        append(&mut bytes, changed, Some(flush), envelope, value);
+        Ok(Value::from(&*bytes))
+    }
+
     /// Has `None` for bytes that are no entry, for a key of another object, and for a key's second entry.
     fn sift<'a>(
         &self,
@@ -157,9 +175,11 @@ impl Hasher {
 /// The keys of a bucket, each with its envelope and the place of its value.
 ///
 /// ```text
-/// entry = varint (twice the key's length, plus one if there is a header) | key | header | varint | value
+/// entry = varint (twice the key's length, plus one if there is a header) | key | flush | header | varint | value
+/// flush = nothing, or 2 | varint
 /// ```
 /// The header says whether the key is hidden, and holds the envelope. Plain bytes under a plain key have none.
+/// A key that was last written during a flush has one, and before it [that flush's time](flush_of).
 pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, Envelope, Range<usize>)>> {
     let mut start = 0;
     std::iter::from_fn(move || {
@@ -178,6 +198,25 @@ pub(crate) fn lone_plain_key(bucket: &[u8]) -> Option<Key<'_>> {
 
 /// Whether the key is hidden, and the envelope.
 type Header = (bool, Envelope);
+
+/// Precedes a [`FlushTime`]. No header begins so.
+const IN_FLUSH: u8 = 2;
+
+/// The flush during which this key was last written, if that would have deleted it. No backup has this.
+pub(crate) fn flush_of(bucket: &[u8], wanted: Key) -> Option<FlushTime> {
+    let before = entries(bucket).flatten().take_while(|(key, ..)| *key != wanted);
+    let start = before.last().map_or(0, |(.., place)| place.end);
+    let (head, rest) = postcard::take_from_bytes::<usize>(&bucket[start..]).ok()?;
+    take_flush(rest.get(head / 2..).filter(|_| head % 2 == 1)?)?.0
+}
+
+#[inline(always)]
+fn take_flush(bytes: &[u8]) -> Option<(Option<FlushTime>, &[u8])> {
+    match bytes {
+        [IN_FLUSH, rest @ ..] => postcard::take_from_bytes(rest).ok().map(|(time, rest)| (Some(time), rest)),
+        _ => Some((None, bytes)),
+    }
+}
 
 /// The key and the place of its value, if the bucket is *plain*: it has one short key, with a small value and no header.
 /// Most are, and a run that has only those skips all that looks for expiries and collections.
@@ -215,8 +254,11 @@ fn plain_bucket(key: Key, value: &[u8]) -> Option<Value> {
 fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usize>)> {
     let (head, rest) = postcard::take_from_bytes::<usize>(&bucket[start..]).ok()?;
     let (name, rest) = rest.split_at_checked(head / 2)?;
-    let ((hidden, envelope), rest) =
-        if head % 2 == 1 { postcard::take_from_bytes(rest).ok()? } else { (Header::default(), rest) };
+    let ((hidden, envelope), rest) = if head % 2 == 1 {
+        postcard::take_from_bytes(take_flush(rest)?.1).ok()?
+    } else {
+        (Header::default(), rest)
+    };
     let (value, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
     let end = bucket.len() - rest.len();
     Some((Key { name, hidden }, envelope, end - value.len()..end))
@@ -260,25 +302,30 @@ fn find_in_any(bucket: &[u8], wanted: Key) -> Result<Option<(Envelope, Range<usi
 
 /// The bucket with one key set or removed. An emptied bucket is an absent object, and leaves nothing behind.
 pub(crate) fn replace(bucket: &[u8], changed: Key, stored: Option<(Envelope, &[u8])>) -> Result<Value> {
-    let mut bytes = Buffer::new();
+    let (mut bytes, mut start) = (Buffer::new(), 0);
     for entry in entries(bucket) {
-        let (key, envelope, place) = entry?;
+        let (key, _, place) = entry?;
         if key != changed {
-            append(&mut bytes, key, envelope, &bucket[place]);
+            bytes.extend_from_slice(&bucket[start..place.end]);
         }
+        start = place.end;
     }
     if let Some((envelope, value)) = stored {
-        append(&mut bytes, changed, envelope, value);
+        append(&mut bytes, changed, None, envelope, value);
     }
     Ok(Value::from(&*bytes))
 }
 
 type Buffer = SmallVec<[u8; 256]>;
 
-fn append(bytes: &mut Buffer, key: Key, envelope: Envelope, value: &[u8]) {
-    let header = Some((key.hidden, envelope)).filter(|header| *header != Header::default());
+fn append(bytes: &mut Buffer, key: Key, flush: Option<FlushTime>, envelope: Envelope, value: &[u8]) {
+    let header =
+        Some((key.hidden, envelope)).filter(|header| flush.is_some() || *header != Header::default());
     append_field(bytes, &(key.name.len() * 2 + usize::from(header.is_some())));
     bytes.extend_from_slice(key.name);
+    if let Some(time) = flush {
+        append_field(bytes, &(IN_FLUSH, time));
+    }
     if let Some(header) = header {
         append_field(bytes, &header);
     }
@@ -343,6 +390,24 @@ mod tests {
         assert_eq!(stored(&bucket, hidden), plain(b"secret"));
         let emptied = replace(&replace(&bucket, open, None).unwrap(), hidden, None).unwrap();
         assert_eq!(emptied, Value::ABSENT);
+    }
+
+    #[test]
+    fn a_key_keeps_its_flush_until_it_is_written_itself() {
+        let (hasher, key, other) = (Hasher::new(&Secret::random()), Key::plain("k"), Key::plain("other"));
+        let spared = hasher.replace_in_flush(&[], key, (Envelope::default(), b"value"), 3).unwrap();
+        assert_eq!(&*spared, b"\x03k\x02\x06\0\0\0\0\x05value");
+        let stray = replace(&[], other, plain(b"\x02\x06")).unwrap();
+        for bucket in [replace(&spared, other, plain(b"")).unwrap().to_vec(), [&stray[..], &spared].concat()]
+        {
+            assert_eq!(
+                [key, other, Key::plain("none")].map(|it| flush_of(&bucket, it)),
+                [Some(3), None, None]
+            );
+            assert_eq!(stored(&bucket, key), plain(b"value"));
+            assert_eq!(hasher.mended(hasher.id(key), &bucket), spared);
+        }
+        assert_eq!(&*hasher.replace(&spared, key, plain(b"value")).unwrap(), b"\x02k\x05value");
     }
 
     #[test]

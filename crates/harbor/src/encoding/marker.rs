@@ -1,8 +1,8 @@
 //! What a cluster stores while a restore or a [flush](crate::api::flush) is unfinished.
 
 use super::database::Database;
-use super::envelope::{Envelope, Kind};
-use super::keys::{Key, REDIS_SCRIPTS};
+use super::envelope::Kind;
+use super::keys::{self, FlushTime, Key, REDIS_SCRIPTS};
 
 /// Its value is a [`Marker`]. Any other value stands for no restore.
 pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
@@ -15,6 +15,7 @@ pub(crate) struct Marker {
     pub salt: u64,
     pub phase: Phase,
     /// In Unix milliseconds. For this attempt an expiry before this has passed, whatever a node's clock says.
+    /// That of a flush is its [`FlushTime`].
     pub time: i64,
     /// For a restore of one prefix. It goes before any search for orphans, beside which nobody may write.
     pub wall: Option<Wall>,
@@ -82,34 +83,22 @@ impl Phase {
     }
 }
 
-/// Only the marks of keys that were written during a flush have this bit.
-const IN_FLUSH: u64 = 1 << 63;
-/// Of such a mark, these bits name the flush. The rest are random.
-const FLUSH_BITS: u64 = u64::MAX << 32;
-
-/// A mark for a key that is written now, perhaps during this flush.
-pub(crate) fn new_mark(flush: Option<Marker>, random: u64) -> [u8; 8] {
-    flush.map_or(random & !IN_FLUSH, |flush| flush.flush_bits() | random & !FLUSH_BITS).to_le_bytes()
-}
-
 impl Marker {
     /// Whether it is that of a flush which has committed.
     pub fn is_deleting(&self) -> bool {
         self.is_flush() && self.phase != Phase::ClosingToFlush
     }
 
-    /// Whether a key that is stored so is gone, and only waits to be removed.
-    pub fn has_deleted(&self, key: Key, envelope: Envelope) -> bool {
-        self.phase.dooms(key) && envelope.kind != Kind::Placeholder && !self.spares(envelope.mark)
+    /// Whether the bucket holds this key, which is gone and only waits to be removed.
+    pub fn has_deleted(&self, key: Key, bucket: &[u8]) -> bool {
+        self.phase.dooms(key)
+            && matches!(keys::find(bucket, key), Ok(Some((envelope, _))) if envelope.kind != Kind::Placeholder)
+            && !self.spares(keys::flush_of(bucket, key))
     }
 
-    /// Whether a key with this mark was written since the flush committed.
-    pub fn spares(&self, mark: Option<[u8; 8]>) -> bool {
-        mark.is_some_and(|mark| u64::from_le_bytes(mark) & FLUSH_BITS == self.flush_bits())
-    }
-
-    fn flush_bits(&self) -> u64 {
-        self.salt << 32 | IN_FLUSH
+    /// Whether a key that was written in that flush, or in none, was written since this one committed.
+    pub fn spares(&self, written_in: Option<FlushTime>) -> bool {
+        written_in == Some(self.time)
     }
 
     pub fn is_flush(&self) -> bool {

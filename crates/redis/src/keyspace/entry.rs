@@ -30,7 +30,7 @@ impl Mark {
     pub const NONE: Mark = Mark(None);
 
     pub fn draw(tx: &mut harbor::Tx) -> Mark {
-        Mark(Some(tx.new_mark()))
+        Mark(Some(tx.random().to_le_bytes()))
     }
 }
 

@@ -4,8 +4,7 @@
 
 use crate::api::Entry;
 use crate::api::scan::Listing;
-use crate::encoding::envelope::Envelope;
-use crate::encoding::keys::{self, Hasher, Key};
+use crate::encoding::keys::{self, Hasher};
 use crate::encoding::marker::{MARKER, Marker};
 use crate::error::{Error, Result};
 use harbor_core::ObjectId;
@@ -52,20 +51,16 @@ impl<'a, P: Iterator<Item = Result<Vec<Entry>>>> Patched<'a, P> {
 
     /// They are in the same order each time. The keys that a flush has deleted, and has yet to remove, are left out.
     pub fn pages(&self) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<'_, 'a, P>> {
-        let is_flushed =
-            |key: Key, envelope: Envelope| self.marker.is_some_and(|it| it.has_deleted(key, envelope));
         let is_unchanged = move |entry: &Entry| {
             let object = self.hasher.id(entry.as_key());
             self.written.binary_search_by_key(&object, |&(object, _)| object).is_err()
-                && !is_flushed(entry.as_key(), entry.envelope)
+                && !self.marker.is_some_and(|it| it.phase.dooms(entry.as_key()))
         };
         let unchanged = (self.full)()?.map(move |page| Ok(page?.into_iter().filter(is_unchanged).collect()));
         let changed = self.written.iter().map(move |(object, bucket)| {
             let mut entries = Vec::new();
             Listing::Backup.add_entries(&self.hasher, *object, bucket, &mut entries)?;
-            // An entry of a backup has lost the mark by which a flush spares it.
-            let stored = |key: Key| keys::find(bucket, key).ok().flatten().map(|(envelope, _)| envelope);
-            entries.retain(|it| !stored(it.as_key()).is_some_and(|stored| is_flushed(it.as_key(), stored)));
+            entries.retain(|entry| !self.marker.is_some_and(|it| it.has_deleted(entry.as_key(), bucket)));
             Ok(entries)
         });
         Ok(unchanged.chain(changed))

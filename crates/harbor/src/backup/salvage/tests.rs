@@ -72,17 +72,20 @@ fn a_flush_whose_end_is_lost_costs_no_key_from_beyond_the_gap() {
 #[test]
 fn a_flush_costs_no_key_that_was_written_while_it_was_at_work() {
     let hasher = Hasher::new(&Config::new(Vec::new()).secret);
-    let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0, wall: None };
-    let marked =
-        |flush| Envelope { mark: Some(crate::encoding::marker::new_mark(flush, 7)), ..Envelope::default() };
+    let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 8, wall: None }.encode();
     let all = [
-        (Key::plain(&"before"), marked(None)),
-        (Key::plain(&"during"), marked(Some(marker))),
-        (MARKER, Envelope::default()),
+        (Key::plain(&"before"), None),
+        (Key::plain(&"during the last"), Some(7)),
+        (Key::plain(&"during"), Some(8)),
+        (MARKER, None),
     ];
-    let objects = all.into_iter().map(|(key, envelope)| {
-        let bucket = hasher.replace(&[], key, Some((envelope, &marker.encode()))).unwrap();
-        ((hasher.id(key), bucket), Moment::default())
+    let objects = all.into_iter().map(|(key, flush)| {
+        let stored = (Envelope::default(), &marker[..]);
+        let bucket = match flush {
+            Some(flush) => hasher.replace_in_flush(&[], key, stored, flush),
+            None => hasher.replace(&[], key, Some(stored)),
+        };
+        ((hasher.id(key), bucket.unwrap()), Moment::default())
     });
     let left = entries_of(&hasher, objects, false).unwrap().0;
     assert_eq!(Vec::from_iter(left.into_iter().map(|(entry, _)| entry.key)), [b"during"]);
