@@ -36,6 +36,8 @@ Two tables of 48 are a 24th, so 48 is the least that keeps each of 24 nodes unde
 A view can keep either table of a shard, and replace the other. So any shard is in place after three. Each waits until all standbys are warm, and one calm period.
 The ring ignores who is down. A lost node's tables go to the emptiest nodes, and come back.
 
+Only the homes and the root are hubs, and they have [few epochs under way](bugs/2400-spread-data-swamps-crowded-machines.md).
+
 The memory limit counts a node's standby tables too, or the middle node of an odd ring could hold twice the limit. A standby out of its place may fill five eighths of the limit, and is dropped at six. Otherwise a failure would have writes refused.
 
 ## What we got wrong

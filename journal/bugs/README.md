@@ -766,4 +766,4 @@ At e4d223f it was busy during the first two.
 | [2260](2260-moment-in-a-flush-lacks-other-writes.md) | An archive lacks the moments in a flush, though clients wrote in them | fixed |
 | [2261](2261-keys-in-a-script-starts-a-backup-over.md) | A script that calls `KEYS` starts a backup over | fixed |
 | [2390](2390-key-outlives-a-flush-by-chance.md) | A key may outlive a flush by chance | fixed |
-| [2400](2400-spread-data-swamps-crowded-machines.md) | Spread data can swamp crowded machines, and calls then fail with no fault | open |
+| [2400](2400-spread-data-swamps-crowded-machines.md) | Spread data can swamp crowded machines, and calls then fail with no fault | fixed |

@@ -72,7 +72,9 @@ impl RollCalls {
 
     pub fn due(&self, cx: &Context, open: Epoch) -> Time {
         let in_flight = self.last.call - self.answered_by_all().call;
-        if self.last.epoch == open && in_flight >= cx.settings.limits.epochs_in_flight {
+        if self.last.epoch == open
+            && in_flight >= self.view.epochs_in_flight(cx.settings.limits.epochs_in_flight)
+        {
             return Time::NEVER;
         }
         self.last_at + interval(cx, &self.view)

@@ -262,7 +262,7 @@ impl Epochs {
         let in_flight = self.open.0.saturating_sub(log.watermark().0 + 1);
         // An epoch that is in flight when the view ends must be recovered and logged again, which delays
         // everyone.
-        if view_is_ending || in_flight >= cx.settings.limits.epochs_in_flight {
+        if view_is_ending || in_flight >= self.view.epochs_in_flight(cx.settings.limits.epochs_in_flight) {
             return Time::NEVER;
         }
         match &cx.outbox.pace {

@@ -141,6 +141,15 @@ impl View {
         self.shards.len() >= SPREAD_SHARDS
     }
 
+    /// How many epochs, or roll calls, may be under way. Each is a packet from every hub to every other, and the limit and the
+    /// intervals allow for about one such packet for each member. Spread data has far more hubs, whose packets would only queue.
+    pub(crate) fn epochs_in_flight(&self, usual: u64) -> u64 {
+        if !self.is_spread() {
+            return usual;
+        }
+        (usual * self.members.len() as u64 / self.cells.len().pow(2) as u64).max(2).min(usual)
+    }
+
     /// How many times as much as its fullest node it would hold, once it had so many bytes and had spread them.
     pub fn homes_for(&self, bytes: u64, spread_from: u64) -> f64 {
         let spreads = self.is_spread() || is_large(bytes, spread_from, self.members.len());

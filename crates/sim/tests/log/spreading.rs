@@ -6,7 +6,7 @@ use super::{
 };
 use harbor_core::views::Command;
 use harbor_core::{NodeId, Rare};
-use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, named, txn};
+use harbor_sim::{DiskTrouble, MachineModel, Outcome, Setup, Story, ms, named, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -212,4 +212,54 @@ fn a_salvage_takes_tables_of_either_number_of_shards() {
         assert_eq!(salvaged.findings.gaps.is_empty(), is_one_state, "{:?}", salvaged.findings);
         assert!(stacks.is_subset(&salvaged.objects.iter().map(|&(object, _)| object).collect()));
     }
+}
+
+/// The longest wait among 2,000 writes in a second, once the data is spread.
+fn longest_wait_under_load(mut setup: Setup) -> Duration {
+    let (nodes, timeout) = (setup.settings.members.len(), setup.settings.timing.suspect_after);
+    (setup.thorough, setup.settings.spread_from) = (false, 20_000);
+    let mut story = Story::with(setup);
+    fill(&mut story, NodeId(0), 500);
+    for _ in 0..12 {
+        story.commit(NodeId(0), txn().add("berth", 1));
+        story.run_for(10 * timeout);
+    }
+    assert!(story.view().is_spread());
+    let tickets = Vec::from_iter((0..2000).map(|n| {
+        story.run_for(Duration::from_micros(500));
+        story.submit(NodeId((n * 11 % nodes) as u16), txn().add(&format!("stack{}", n % 500), 1))
+    }));
+    let waits = tickets.into_iter().map(|ticket| {
+        let ended = story.expect_commit(ticket);
+        ended.ended_at - ended.submitted_at
+    });
+    waits.max().unwrap()
+}
+
+#[test]
+fn bug_2400_the_hubs_of_spread_data_do_not_swamp_three_machines() {
+    for nodes in [12, 24] {
+        let wait = longest_wait_under_load(Setup::new(nodes).spread(1, 3).on(MachineModel::QUIET));
+        assert!(wait < ms(40), "{wait:?} on {nodes} nodes");
+    }
+}
+
+#[test]
+fn bug_2400_nor_do_they_with_short_timeouts_and_no_batching() {
+    let mut setup = Setup { machines: Some(MachineModel::QUIET), ..Setup::new(56).spread(1, 3) };
+    (setup.settings.timing.suspect_after, setup.settings.timing.give_up_after) = (ms(63), ms(886));
+    let wait = longest_wait_under_load(setup);
+    assert!(wait < ms(150), "{wait:?}");
+}
+
+#[test]
+fn a_standby_of_spread_data_is_no_hub_and_its_loss_ends_no_view() {
+    let mut story = spread(Setup::new(12));
+    let view = story.view();
+    let is_spare = |node: &NodeId| !view.needs(*node);
+    let spares = BTreeSet::from_iter(view.shards.iter().filter_map(|shard| shard.standby).filter(is_spare));
+    assert!(spares.len() >= 4, "{spares:?}");
+    story.cut_power(*spares.last().unwrap());
+    write_for(&mut story, ms(1000));
+    assert_eq!(story.view().id, view.id);
 }

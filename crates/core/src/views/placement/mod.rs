@@ -209,10 +209,12 @@ impl<'a> Assigner<'a> {
     }
 
     /// A site's vertex goes with its last cell, which is its largest: so plain members have no extra hop to
-    /// it.
+    /// it. Spread data has hubs enough without its standbys, which would make every member one.
     fn make_holders_hubs(&self, placement: &mut Placement, groups: &[Vec<&Member>]) {
         let mut hubs = vec![Vec::new(); groups.len()];
-        placement.holders.keys().for_each(|&holder| hubs[self.players[&holder].group].push(holder));
+        let needed = BTreeSet::from_iter(placement.needed());
+        let holders = placement.holders.keys().filter(|it| !placement.is_spread() || needed.contains(it));
+        holders.for_each(|&holder| hubs[self.players[&holder].group].push(holder));
         hubs.iter_mut().for_each(|of_group| of_group.sort_by_key(|&hub| hub != placement.root));
         placement.cells = form_cells(groups, &hubs).into_iter().map(|(_, cell)| cell).collect();
         if !placement.sites.is_empty() {
