@@ -4,6 +4,16 @@ Why Harbor is as it is. This page tells the story of the design in ten minutes. 
 the decision as it stands, the problem, the options with their numbers, and what we got wrong.
 [The architecture](../ARCHITECTURE.md) maps the code, and [the glossary](../docs/glossary.md) has our words.
 
+If you read only eight entries, take these.
+
+| To learn | Read |
+|---|---|
+| Why objects travel, and by way of hubs | [The directory](directory.md), [hubs](hubs.md) |
+| How a write outlives 299 disks, and what that costs | [The log](log.md), [stores](stores.md) |
+| How near the hardware's limit the main job is | [The floor](floor.md), [where the time goes](where-the-time-goes.md) |
+| How we got hot objects wrong, and then less so | [The tour](tour.md) |
+| Whether the promises hold | [Their checks](promise-checks.md) |
+
 ## The job
 A port plans its berths and cranes on 600 machines, in 24 racks at three sites. Together they run 150,000 transactions a second, each on two to eight of 5 million objects.
 That is the *main job*. In its peaked form, one transaction in a hundred wants the same object.
@@ -46,8 +56,8 @@ The scheduler therefore **parks** such requests, holding nothing, and sends the 
 In the simulator, 3,000 transactions on one key [took 175 ms](sweep.md#five-schedulers) that way. Retrying with back-off had finished 34 of them when its run ended.
 
 This is the part that we got wrong most often. The [first scheduler](sweep.md) learnt its limits from measured delays, and on real machines those delays fed themselves.
-[The ring](ring.md) replaced it with four rules, and [real machines changed it again](ring-on-real-machines.md). [A higher priority for waiting members](sweep.md#the-priority-boost) and [handoffs between racks](remote-handoffs.md) each won on one machine, and each is gone.
-Past its limit the peak used to [hold up cold work too](convoys.md), and now costs mainly the hottest objects. But a sharp peak at full rate is still what Harbor is worst at.
+[The ring](ring.md) replaced it with four rules, and fell off a cliff on a crowded machine. Today requests are admitted in [**rounds**](rounds.md), each of which gives an object to one rack, so a backlog makes each move serve more.
+The hottest objects tour in [short legs](tour.md) at a pace of their own, and a long backlog waits unseen in [a lobby](peak-backlog.md). A sharp peak at full rate is still what Harbor is worst at.
 
 Not every body can name its objects first. One that [discovers](discovery.md) them may lose a run, and then gets reservations, [at its hub](local-conflicts.md) first and then higher up. That bounds its retries at 8.
 A transaction that only reads takes no turn at all, but [a snapshot](snapshots.md).
@@ -67,10 +77,15 @@ Every commit therefore waits for every hub, and for every link between hubs. Muc
 ## No disk is trusted
 Raft assigns the roles, and one assignment is a **view**. No transaction passes through Raft. When a hub, a site or the root fails, all commits pause, and a new view begins.
 Its [recovery](recovery.md) works out from the fragments which epochs can have been durable. Members then read from the log which of their records survived, and run the rest again. Their callers see only a delay.
+A planned change needs none of that: it is [a handover](handover.md). A member that was away [repairs](repair.md) its own fragments from the others'.
 
 Raft assumes that a server remembers its votes. Ours may not: the promise lets a disk be put back to an older state, and a node cannot tell.
 So each run of a process is [a new voter](views.md), which counts among the failed until it has caught up. After a power cut nobody can vouch for a disk, so the cluster waits for all members, or all but one.
 [No rule can spare more](cold-start.md), though we had hoped for 199.
+
+## The floor says what is left to gain
+A model could not tell how much of the wait was the machine's. So we built [the floor](floor.md): the same data path, on real processes and disks, with no handling of faults. Harbor is timed in turn with it.
+That showed that the main job [waited for the disk](where-the-time-goes.md), which led to stores. What remained was mostly waking 600 processes on 32 cores, so busy hubs keep [a tick](steady-hubs.md).
 
 ## Overload makes callers wait
 At first a full node refused work, which broke our own promise that every transaction commits. Now each hub lets only [a window](overload.md) of requests into the directory, and the rest [wait](push-back.md).
@@ -102,35 +117,32 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The tour in short legs](tour.md) | What a trace shows when the peak falls behind, and why rounds replaced the ring |
 | [Working off a backlog at the peak](peak-backlog.md) | Why the peak had a second stable state: legs that are paced apart, and a lobby |
 | [Rounds](rounds.md) | A scheduler that a backlog makes more efficient, harsh and crowded hosts, and a window that follows the latency |
-| [The ring by sites](ring-by-sites.md) | Hubs that speak to the root, larger batches, and why the peak is still not held |
-| [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The former scheduler's four rules, and what traces showed that the simulator had not |
-| [Convoys](convoys.md) | Why the peak held up cold work on real machines |
-| [A member's path outside the core](runtime-path.md) | A seldom alarm, one poll a tick, and a heap in one huge page |
-| [The tick](tick.md) | One packet a tick for a busy member, and why that alone gains little |
-| [Steady hubs](steady-hubs.md) | Serving a share of the cell at each look, in place of one step for all |
-| [Twelve machines](twelve-machines.md), [an earlier trial](many-machines-tick.md) | One pace for one machine and for many, what a stalled host costs, and reroutes that know it from a stalled link |
-| [The tick's steps](steps.md) | Hubs in step with no common clock, twelve hubs, and where the rest of the main job's time goes |
-| [The peak's backlog](peak.md) | The warm-up, full batches, and the switches that did not help |
-| [Cores of their own](own-cores.md) | Why the peak fell behind while a third of the machine was idle |
-| [A branch that was lost](lost-branch.md) | The tick on real machines, and other figures whose code is gone |
-| [Guests](guests.md) | Transactions from any process: seats that need no Raft, and a hub that trusts nothing |
-| [From a send to its handler](wire-path.md) | Fields of fixed width, in buffers that are kept and shared |
-| [The cliff](cliff.md) | Why the flat job fell into seconds on a slow host, and did not come back |
 | [Discovery](discovery.md), [local conflicts](local-conflicts.md), [extensions](extensions.md), [crowds](crowds.md), [reading on](reading-on.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Snapshots](snapshots.md), [roll calls](roll-calls.md) | Readers that lock nothing, and sync nothing |
 | [Popular reads](popular-reads.md) | Transactions that write their own objects, and only read a busy one |
 | [Procedures](procedures.md) | Moving the call in place of its objects, exactly once |
 | [Waiting](waiting.md) | `retry` with no polling, no lost wake-up and no herd |
 
-| Durability | |
+| The speed of the path | |
 |---|---|
+| [The tick](tick.md) | One packet a tick for a busy member, and why that alone gains little |
+| [Steady hubs](steady-hubs.md) | Serving a share of the cell at each look, in place of one step for all |
+| [The tick's steps](steps.md) | Hubs in step with no common clock, twelve hubs, and where the rest of the main job's time goes |
+| [Twelve machines](twelve-machines.md), [an earlier trial](many-machines-tick.md) | One pace for one machine and for many, what a stalled host costs, and reroutes that know it from a stalled link |
 | [The path through a hub](hub-path.md) | One slot for each object, looked up once |
 | [The hub's event loop](hub-loop.md), [pipes](pipes.md) | A thread for sending, prefetches in bursts, a guided build; and shared memory between neighbours |
 | [The member's path](member-path.md) | Slots, a shelf for finished runs, and polls that leave idle parts out |
+| [A member's path outside the core](runtime-path.md) | A seldom alarm, one poll a tick, and a heap in one huge page |
 | [The short path](short-path.md) | Rare state behind one pointer, and busy code on few pages |
 | [One wake-up](one-wake-up.md) | A member's instructions and cache misses, counted by single steps |
 | [Usual lines](usual-lines.md) | What a member prefetches as it wakes; pipes without bells; and why cores of their own gain members nothing |
 | [Backlogs](backlogs.md) | A backlog costs its member no walk and no thread |
+| [From a send to its handler](wire-path.md) | Fields of fixed width, in buffers that are kept and shared |
+| [The cliff](cliff.md) | Why the flat job fell into seconds on a slow host, and did not come back |
+| [Cores of their own](own-cores.md) | Why the peak fell behind while a third of the machine was idle |
+
+| Durability | |
+|---|---|
 | [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
 | [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |
@@ -171,9 +183,9 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The floor](floor.md) | What the main job costs with no handling of faults, and what a commit costs Harbor |
 | [Where the time goes](where-the-time-goes.md) | The main job beside the hardware's limit: each stage, each role, and why the slowest are slowest |
 | [Early figures](early-figures.md) | The headline figures of 86b2857 and earlier |
-| [The manual](manual.md) | Keeping the documents, the names of tests and the files short and plain |
 | [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
 | [The tick on many machines](tick-on-many-machines.md) | Whether the tick and lending gain where machines are not crowded |
+| [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |
 | [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
 | [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |
 | [Steady tests](steady-tests.md) | Tests that do not measure the host's disk |
@@ -182,10 +194,10 @@ A few entries, and files of results, still use older words, which [a table](stru
 | Using it | |
 |---|---|
 | [The library's front](library.md), [typed values](typed-values.md), [the envelope](envelope.md) | The Rust interface, types that change, and keys that Rust and Redis share |
+| [Guests](guests.md) | Transactions from any process: seats that need no Raft, and a hub that trusts nothing |
 | [Spreading](spreading.md) | Large data splits where it lies, and is dealt out over the members |
 | [The thin table](thin-table.md) | Small values lie packed, in parts that split |
 | [The memory limit](memory-limit.md) | Workers go on in a full cluster, and waste takes no room |
-| [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |
 | [One state and one time](one-time.md) | How a run, a snapshot and a listing judge expiry |
 | [Ageing](ageing.md) | When a token, a placeholder or a script ends |
 | [Collections](collections.md), [writing large ones](collection-writes.md), [scans](scans.md) | A queue and an ordered map made of objects; walking all keys |
@@ -193,6 +205,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Streams](streams.md) | Recent records in the key's object, and older ones in the tree |
 | [Restoring to a moment](restoring-to-a-moment.md) | A backup that follows the feed keeps writes as they are stored, so a replay knows of no kind of value |
 | [Messages](messages.md) | Publish/subscribe as notes in the feed: sent exactly if their transaction commits, with no lock and no set-up |
+| [Flushing](flushing.md) | An atomic `FLUSHALL` beside clients that go on |
 | [Records](records.md) | Types as data, by which JSON is checked; exports and imports |
 | [The feed](feed.md) | Every commit under a prefix, in one order, with no object that all writers want |
 | [The Redis protocol](redis.md), [databases](databases.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md), [its edges](redis-edges.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |
@@ -206,16 +219,23 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The bugs that it found](simulator-bugs.md) | Twenty-two, and the campaigns of seeds |
 | [The checker](checker.md) | Verifying every answer of a benchmark |
 | [Our audit](audit.md), [its runs](audit-runs.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
-| [The list of promises](promises-list.md), [its checks](promise-checks.md), [the fine print](fine-print.md) | All 92, frozen; a verdict on each after the fixes; and what became of each exception |
+| [The list of promises](promises-list.md), [its checks](promise-checks.md), [the fine print](fine-print.md) | The first 92, frozen; a verdict on each after the fixes; and what became of each exception |
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
-| [The bugs](bugs/README.md) | A hundred more that reading found, each with its cause, fix, test and cost |
+| [The bugs](bugs/README.md) | Over 700, most of them found by reading, each with its cause, fix, test and cost |
 | [Suspicions](suspicions.md) | What that reading only suspected, and a verdict on each |
 | [Assumptions](assumptions.md), [a second reading](second-reading-of-the-last-fixes.md) | What the code takes for granted of clients, kernels and containers, and what of that was wrong |
+| [Traps](traps.md) | Each way in which a draft of the design broke, with its test |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
+| [The manual](manual.md) | Keeping the documents, the names of tests and the files short and plain |
 | [The structure of the core](structure.md), [crates](crates.md) | One folder for each part, and no cycles |
 
 | Superseded or removed | |
 |---|---|
 | [The sweep](sweep.md) | The scheduler before the ring, its four rivals, and why it collapsed on real machines |
+| [The ring](ring.md), [on real machines](ring-on-real-machines.md) | The former scheduler's four rules, and what traces showed that the simulator had not |
+| [The ring by sites](ring-by-sites.md) | Hubs that speak to the root, larger batches, and why the peak is still not held |
+| [Convoys](convoys.md) | Why the peak held up cold work on real machines |
+| [The peak's backlog](peak.md) | The warm-up, full batches, and the switches that did not help |
+| [A branch that was lost](lost-branch.md) | The tick on real machines, and other figures whose code is gone |
 | [Remote handoffs](remote-handoffs.md) | Real machines are quicker without |
 | [Slices](slices.md) | Splitting the root gained too little |

@@ -4,7 +4,7 @@
 It cannot tell whether its disk is old, so this holds after every start. The rule is the node's own, and needs no new message.
 
 ## The problem
-The customer's rule is that a node with an old or empty disk "catches up before it votes or answers". We had read that as: it has Raft's whole log before it votes, and never answers from its own disk.
+The brief's rule is that a node with an old or empty disk "catches up before it votes or answers". We had read that as: it has Raft's whole log before it votes, and never answers from its own disk.
 That is [safe](views.md#why-it-is-safe), but it is not the rule. A node voted and answered while `harbor status` called it `catching-up`.
 
 ## Answers

@@ -51,6 +51,8 @@ each at the first try. These misled them:
 | Mechanical renaming had scarred some tests' names, and left aliases of old flags and settings | Mended, and dropped |
 
 ## Words that older entries use
+Some, such as *round*, *keeper* and *lobby*, have since been given [a new meaning](../crates/README.md).
+
 | Then | Now | Then | Now |
 |---|---|---|---|
 | round, stamp | epoch | epoch | view span |
