@@ -75,13 +75,7 @@ impl GuestPort {
         listener.set_nonblocking(true)?;
         let (listener, mut strangers) = (TcpListener::from_std(listener)?, VecDeque::new());
         loop {
-            let accepted = std::future::poll_fn(|cx| {
-                crate::os::fill_standard_streams();
-                listener
-                    .poll_accept(cx)
-                    .map(|it| it.inspect(|(stream, _)| crate::os::withhold_socket(stream)))
-            });
-            let Ok((stream, from)) = accepted.await else {
+            let Ok((stream, from)) = crate::os::accept(&listener).await else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };

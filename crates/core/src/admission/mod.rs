@@ -2,7 +2,7 @@
 //!
 //! | part | at | bounds |
 //! |---|---|---|
-//! | `crates/harbor/src/api/capacity.rs` | caller | unanswered transactions that left only a callback |
+//! | `crates/harbor/src/runtime/capacity.rs` | caller | unanswered transactions that left only a callback |
 //! | [`places`] | member | open transactions |
 //! | [`threads`] | member | bodies that keep a thread while they wait for objects |
 //! | [`asking`] | member | objects that are asked for |
@@ -17,7 +17,7 @@
 //! Urgent requests bypass the hub's queue (`queue.rs::is_urgent`): those with the priority token, those with a
 //! reservation unless their member is slow, and those that a member makes for itself.
 //!
-//! Nothing is refused for lack of room. Only a caller's deadline ends a wait: the member then fails the transaction
+//! Nothing here refuses work for lack of room. Only a caller's deadline ends a wait: the member then fails the transaction
 //! with `DeadlineMissed`, provided that its body has not yet run.
 
 mod agenda;

@@ -1,5 +1,6 @@
 //! What Harbor needs of Linux beyond the standard library. Nothing here knows the protocol.
 
+mod accept;
 mod boot;
 mod clock;
 mod cpu_load;
@@ -21,6 +22,7 @@ mod thread;
 mod wakeup;
 mod withheld;
 
+pub(crate) use accept::accept;
 pub(crate) use boot::{boot_name, kernel_name, millis_since_boot};
 #[cfg(feature = "faults")]
 pub(crate) use clock::uptime;

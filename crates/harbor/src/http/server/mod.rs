@@ -84,13 +84,7 @@ impl Endpoint {
         let (mut open, room) =
             (Vec::<OpenConnection>::new(), endpoint.harbor.config().connection_limits().http);
         loop {
-            let accepted = std::future::poll_fn(|cx| {
-                crate::os::fill_standard_streams();
-                listener
-                    .poll_accept(cx)
-                    .map(|it| it.inspect(|(stream, _)| crate::os::withhold_socket(stream)))
-            })
-            .await;
+            let accepted = crate::os::accept(&listener).await;
             let Ok((stream, from)) =
                 accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
             else {
