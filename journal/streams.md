@@ -26,12 +26,24 @@ Only the last of each row was built.
 | A salvage | | The root holds the top's checksum, so it keeps one state. If any part is newer than the root, all entries are set aside |
 
 ## What it costs
-[The manual](../docs/streams.md#speed) has the figures of the first build, with other builds paused. The aims were half of Redis's rate for one stream, and more than Redis for 16.
+[The table below](#beside-redis) has the figures of the first build, with other builds paused. The aims were half of Redis's rate for one stream, and more than Redis for 16.
 **Both are missed:** it has 0.40 and 0.43 of it, and 0.48 and 0.64. The aim of a level cost up to 10 million entries is met.
 We have no quiet run of a release build. At a load of 160, one with thin LTO had 0.46 and 0.43 through the Redis port, and 0.52 and 0.52 in Rust.
 
 Most of the gap is not the stream's. In turn on a busy machine, `INCR` had 10,100 a second on one key and 9,000 on 16, and `XADD` 6,600 and 7,800. The five nodes spent 155 to 167 µs on an `INCR`, and 216 to 229 on an `XADD`.
 No function had over 3% of the profile but the kernel's switching of tasks, and copying had 2.9%. So even a stream that cost nothing would not reach Redis with 16: each of 256 producers waits for a commit on several disks.
+
+### Beside Redis
+Thousands of entries a second, from 256 producers that add 40 bytes in each transaction. These are two rounds in turn, on one 32-core machine, with five nodes of the development profile.
+Redis clients use all nodes, and the libraries are four guests. `python/benchmarks/streams.py` repeats it.
+
+| | Redis 7.0, `appendfsync always` | Harbor's Redis port | Rust | Python |
+|---|--:|--:|--:|--:|
+| One stream | 76, 75 | 31, 32 | 22, 21 | 15, 14 |
+| 16 streams | 88, 60 | 42, 39 | 44, 42 | 28, 29 |
+
+An entry costs the same at any length. One stream that is trimmed with each entry took 18, 20 and 17 to 19 thousand a second, when it was kept at 1,000, 100,000 and 10 million.
+Workers that take one entry at a time from a backlog are [several times slower](#backlogs) than producers.
 
 ## Backlogs
 The first build spilled every entry, and foresaw nothing. With 256 workers in Rust behind a backlog, one stream finished 985 jobs a second, where it took 22,000 entries: each delivery discovered its leaf, and lost its run.

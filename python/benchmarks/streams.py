@@ -1,4 +1,4 @@
-"""The figures of docs/streams.md: `streams.py BUILT [SECONDS] [ROUNDS]`, where BUILT has `harbor` and `examples/stream_figures`.
+"""The figures of journal/streams.md: `streams.py BUILT [SECONDS] [ROUNDS]`, where BUILT has `harbor` and `examples/stream_figures`.
 
 It starts five nodes, and a Redis with `appendfsync always`. In each round 256 producers add entries of 40 bytes, one to
 a transaction, through each kind of client in turn. Redis clients use all nodes alike, and the libraries are four guests.
