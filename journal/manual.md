@@ -17,6 +17,18 @@ Each addition had been reasonable by itself, and nothing counted them.
 | Long files | A list of those over 500 lines, which fails once an entry is short. Files that hold only tests are exempt | A ceiling for each, which every edit of those files would have to change |
 | Bug numbers | None outside the journal, the known issues and `expect_failure`. Code may give the path of a bug's file, since a switch names its entry | |
 
+## It grew again
+A round later the README had 2,550 words, half of them 49 known issues, and its only figures were misses. The pages in `docs/` had gone from 29,600 words to 38,500, and the changelog had 3,000 more.
+The test had bounded only the README's part above the issues, and each fix had added its rule to a guide.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Which issues the README names | All that can answer wrongly or expose data, **limits too**. A test ties them, and the count of the rest, to the full list | Only open bugs. Old data that is served as the truth is no less wrong for being beyond any design |
+| A server's rules and times | The guide has what a client must do, and each promise. [The Redis port's](redis-edges.md) and [the runbook's](runbook-edges.md) mechanics are here | Deleting them: tests still pin those times |
+| Steps of upgrading | One page, by reader and then by release | The changelog, by release: a Python programmer had to read seventy to find twelve |
+| Words | A glossary for users, and [one for the source](../crates/README.md) | One for both. *Record*, *table*, *place* and *line* each meant two things in it |
+| The page of promises | Hardly cut | Its conditions are the promises, so a shorter page would promise more than is true, or less |
+
 ## A wrong guess
 The manual said that data takes about three times its size in memory. Measured for the guide to sizing, a home's process took 1.7 times with values of 1,000 bytes, and 6 times with values of 30.
 So the guide gives a cost for each byte and another for each object.
