@@ -18,6 +18,9 @@ const WRONG_ANSWER: &[&str] = &[APPLIED_TWICE[0], "lost write", "stale read", "r
 const WRONG_SNAPSHOT: &[&str] = &["cycle", "an inconsistent state"];
 const LOST_LOG: &[&str] = &["Gap {", "DisksLost {", TOO_FEW_COPIES[0]];
 const NO_ORDER: &[&str] = &["no order explains what the Redis clients saw"];
+const STANDSTILL: &[&str] = &["stuck after the faults stop", "the majority stands still"];
+/// A disk has stored for a view that has no recovery point.
+const WRITES_OF_NO_VIEW: &[&str] = &["no good reason: OtherBranch", "LaterWrites("];
 const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
 
 fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
@@ -42,10 +45,10 @@ fn is_caught(bug: Bug, skew: Skew, signs: &[&str]) {
 }
 
 macro_rules! caught {
-    ($($test:ident: $bug:ident $(=> $signs:expr)?,)*) => {
+    ($($test:ident: $bug:ident => $signs:expr,)*) => {
         $(#[test]
         fn $test() {
-            is_caught(Bug::$bug, Skew::None, [$($signs,)? &[""][..]][0]);
+            is_caught(Bug::$bug, Skew::None, $signs);
         })*
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
@@ -72,9 +75,9 @@ caught! {
     skipping_the_seal: SkipSeal => MISSING_WRITE,
     skipping_a_sync: SkipSync => LOST_LOG,
     calling_an_old_disk_caught_up: TrustOldDisk => &["calls itself caught up"],
-    repairing_with_a_donors_index: RepairWithDonorsIndex,
+    repairing_with_a_donors_index: RepairWithDonorsIndex => &["found damage where none was done", "Gap {"],
     catching_up_before_a_repair_is_synced: CaughtUpBeforeRepairIsSynced => &["calls itself caught up", TOO_FEW_COPIES[0]],
-    giving_a_child_its_siblings_updates: TakeSiblingsUpdates,
+    giving_a_child_its_siblings_updates: TakeSiblingsUpdates => &["differs from its home", "lost write", "stale read"],
     answering_before_catching_up: AnswerBeforeCatchingUp => &["answers before it has caught up"],
     scanning_without_an_epoch: ScanWithoutEpoch => MISSING_WRITE,
     trusting_a_restarted_node: TrustRestartedNode => WRONG_ANSWER,
@@ -90,13 +93,13 @@ caught! {
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
     keeping_every_value_at_a_hub: KeepEveryValue => &["a hub holds too much"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
-    keeping_the_owners_of_a_round: KeepOwners,
+    keeping_the_owners_of_a_round: KeepOwners => STANDSTILL,
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_snapshot_at_the_watermark: AnswerAtWatermark => WRONG_SNAPSHOT,
     reading_long_across_snapshots: ReadLongAcrossSnapshots => WRONG_SNAPSHOT,
     mixing_a_snapshot_with_the_object_table: MixSnapshotWithTable => WRONG_SNAPSHOT,
     answering_a_reader_before_its_epoch_is_durable: AnswerReaderEarly => WRONG_ANSWER,
-    answering_a_reader_of_a_former_session: AnswerFormerSession,
+    answering_a_reader_of_a_former_session: AnswerFormerSession => STANDSTILL,
     answering_a_roll_call_without_the_cell: AnswerRollCallAlone => MISSING_WRITE,
     answering_a_roll_call_despite_writes: AnswerRollCallDespiteWrites => WRONG_ANSWER,
     answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,
@@ -112,7 +115,7 @@ fn letting_a_replaced_process_vouch_for_its_disk() {
 
 #[test]
 fn acknowledging_before_the_recovery_point() {
-    is_caught(Bug::AcknowledgeBeforeRecoveryPoint, Skew::Handovers, &[""]);
+    is_caught(Bug::AcknowledgeBeforeRecoveryPoint, Skew::Handovers, WRITES_OF_NO_VIEW);
 }
 
 #[test]
