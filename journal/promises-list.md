@@ -141,6 +141,36 @@ The last column is the verdict at `86b2857`. **27 of the 92 are broken:** B2, B3
 | D81 | In Python "the promises hold unchanged". Catching `Retry` or `Abandoned` commits nothing. "Nothing is ever pickled" | python.md | Histories through Python members | Held: 2 histories, 24,790 commits, 28 faults |
 | D82 | After Ctrl-C or a cancel, "no further run of the body starts". At exit, open transactions finish. A forked child gets `UsageError`, and "keeps none of the node's ports or locks" | python.md, Stopping | Try each | Held for `fork`'s error, a cancel and `close`. Ctrl-C, and the child's ports, not checked |
 
+## Promised since
+As the documents stand in January 2027. N1 to N4 are [in one check](promise-checks.md#what-the-documents-promise-against-7147bca1), and G1 to G6, of guests, [in another](promise-checks.md#what-is-promised-beyond-the-last-list).
+D13, the mixed builds of D65, and L1 went with their features. D36 is now K1, and D62 is A4.
+
+| Id | Promise | Source | How to check it from outside |
+|---|---|---|---|
+| S1 | "A store counts for all its members." Any other harm counts for one member, and a node without its store never passes for an older state | promises.md 1 | Histories with stores that are lost, put back and damaged, and with power cuts |
+| S2 | Where most disks are nearly full, a write that adds data is refused, and is not applied | runbook.md | Histories on small file systems, with stores too |
+| S3 | A member that has repaired holds all that it may have acknowledged | promises.md 1 | Once it is ready, destroy f other disks |
+| H1 | A planned change of view keeps promises 1 to 4, whatever fails in its midst | promises.md; runbook.md | A second fault just after SIGTERM |
+| H2 | `/ready` and "Healthy" invite no step that the cluster is not ready for | runbook.md | A rolling restart that waits only for those |
+| H3 | Large data spreads over the nodes, under load and faults, and the memory limit still holds | rust.md | Histories with `spread_mb = 1` |
+| H4 | Nobody starves behind a backlog, and a request that is given up there is not applied | promises.md 5 | Bursts of over 8,000 requests, with deadlines and faults |
+| H5 | Small work does not wait behind large work, and no port spends itself on callers who have left | limits.md; deploy.md | Large readers beside a small writer; a storm of TLS callers |
+| K1 | "`FLUSHDB` and `FLUSHALL` are atomic." What is written meanwhile stays | promises.md 2 | A writer whose steps determine the state |
+| K2 | Redis's databases are apart, and a script's `KEYS` lists one state | redis.md | The same, in two databases |
+| E1 | The feed has each commit once, when it is durable, in one serial order. A snapshot has exactly the commits up to its position. "No gap is silent" | feed.md | Keep a copy from it, and compare |
+| E2 | "A message is sent if and only if its transaction commits." A subscriber gets each once and in order, or is told | promises.md, Waiting | Subscribers in a history |
+| A1 | An archive "restores only states that the cluster has had, and refuses a moment that it lacks" | promises.md, Backups | Restore moments, in flushes and restores too, and compare with the writer's record |
+| A2 | "A restore of one prefix changes no other key", and other keys are served meanwhile | promises.md, Backups | A writer beside it |
+| A3 | A restore with `--exact` "leaves just the backup's state" | promises.md, Backups | Restore over other data |
+| A4 | A backup goes on through changes of view and flushes | runbook.md | Begin one in a flush, and fail nodes |
+| T1 | A table's indexes agree with its rows, in every language, and a query has no phantoms | rust.md | Compare them under faults, and after a load |
+| T2 | A transaction that only reads may be of any size, and sees one state | rust.md | Read a table whole beside writers |
+| T3 | An export can be imported again. An import names bad lines, guesses no number, and replaces nothing unasked | import-export.md | Round trips, and awkward files |
+| X1 | A stream's "ids rise in the order of the commits", so a reader misses nothing | streams.md | Count in the adding transaction, and follow |
+| X2 | A group delivers an entry as new once, and one worker finishes it | streams.md | Workers that die, in Redis and Python |
+| U1 | Disks and backups of formats 26 to 30 open whole | upgrading.md | Open what released programs wrote |
+| U2 | A program that follows the last release's documents runs, but for the steps of upgrading | upgrading.md | Run that release's examples and Python tests |
+
 ## Where the fine print promises less
 
 This part quotes the documents as they were at `86b2857`.
