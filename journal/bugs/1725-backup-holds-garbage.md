@@ -1,6 +1,6 @@
 # 1725. A backup holds dropped collections, and may be refused for them
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -11,6 +11,8 @@
 **Tried, and left out.** A backup first read the garbage list, and skipped the parts of collections that it names with their top, or that have none. That passed this bug's test, and the first case gave 28 MiB.
 But the collector's tests count its garbage through backup files, so one failed and others would see nothing. There was no time to move them all to `Admin::backup`.
 
-**Proposed fix,** not tried. The pass that checks a file could take a `Census`, and the restore leave out its orphans.
+**Fix.** The pass that checks a file counts a part only once it has met its root, and the restore leaves out those that have none (`backup/file.rs`).
 
-**Test.** `a_backup_has_no_parts_of_a_collection_that_has_been_dropped` in `crates/harbor/tests/library/backups.rs` is expected to fail.
+**Test.** `the_parts_of_a_dropped_collection_neither_count_in_a_backup_nor_are_restored` in `crates/harbor/tests/library/backups.rs`.
+
+**Cost.** Eight bytes of memory, or a few more, for each large collection. The file still holds those parts. What was trimmed off a collection that lives on still counts, as it did in the old cluster.

@@ -687,7 +687,7 @@ At e4d223f it was busy during the first two.
 | [1722](1722-lost-inner-part-costs-a-list-its-leaves.md) | One damaged record costs a salvaged list many intact items | fixed |
 | [1723](1723-add-waits-for-a-dead-newcomer.md) | `cluster add` waits in silence for a new member that has died | fixed |
 | [1724](1724-salvage-calls-a-finished-restore-unfinished.md) | A salvage says that a finished restore had not ended | fixed |
-| [1725](1725-backup-holds-garbage.md) | A backup holds dropped collections, and may be refused for them | open |
+| [1725](1725-backup-holds-garbage.md) | A backup holds dropped collections, and may be refused for them | fixed |
 | [1730](1730-copy-of-an-older-format-overrules-upgraded-disks.md) | A copy that an older release has started overrules upgraded disks | fixed |
 | [1731](1731-rehearsed-upgrade-overrules-older-disks.md) | One disk of a rehearsed upgrade overrules the disks that await theirs | fixed |
 | [1732](1732-add-takes-the-operators-key-for-its-own.md) | `cluster add` takes the operator's `ca.key` for its own, and may overwrite it | fixed |
@@ -733,7 +733,7 @@ At e4d223f it was busy during the first two.
 | [1940](1940-salvage-without-marks-is-complete.md) | A salvage is called complete though the marks are gone | fixed |
 | [1942](1942-new-node-gets-an-absolute-path.md) | A new host gets the operator's own absolute path | fixed |
 | [1985](1985-guests-bursts-take-every-place.md) | Guests' bursts that wait for a few busy keys can take every place at a hub | open |
-| [1944](1944-restores-own-token-refuses-the-next.md) | A restore's own token makes the next backup need `--overwrite` | open |
+| [1944](1944-restores-own-token-refuses-the-next.md) | A restore's own token makes the next backup need `--overwrite` | fixed |
 | [1945](1945-repeated-local-replace-adds-two.md) | A local `replace` that is repeated adds a second node | open |
 | [1946](1946-change-of-members-replaces-a-linked-file.md) | A change of members replaces a linked cluster file, and changes its owner | fixed |
 | [1990](1990-slow-body-keeps-the-ration.md) | What a slow body has committed early keeps others from the ration | fixed |

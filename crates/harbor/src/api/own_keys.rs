@@ -12,6 +12,8 @@ use harbor_core::line::WriteCheck;
 pub(super) const TALLY: Key = Key { name: b"sightings", hidden: true };
 /// The id of the backup that restores have written from, in whole or in part. It is empty if there were several.
 pub(crate) const RESTORED: Key = Key { name: b"restored backup", hidden: true };
+/// The salt of the last attempt that a command has finished, by which it knows a repeat of that step.
+pub(crate) const FINISHED: Key = Key { name: b"last finished restore", hidden: true };
 /// The ids of the backups from whose states the cluster has gone on, with no restore of another since.
 pub(crate) const TAKEN: Key = Key { name: b"backups taken", hidden: true };
 /// Names keys that the unfinished restore has been given, and has yet to write.
@@ -21,8 +23,8 @@ pub(crate) const FIRST_SIGHTING: Key = Key { name: b"first sighting", hidden: tr
 /// The [time](crate::encoding::keys::FlushTime) of the last flush that was begun.
 pub(super) const LAST_FLUSH: Key = Key { name: b"last flush", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 8] =
-    [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING, LAST_FLUSH];
+pub(crate) const OWN_KEYS: [Key; 9] =
+    [MARKER, HELD_BACK, RESTORED, FINISHED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING, LAST_FLUSH];
 
 /// The keys of database 0, the parts of their collections, and the library's receipts.
 fn is_for_guests(key: Key) -> bool {
@@ -38,4 +40,9 @@ pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
             && keys::entries(bucket).flatten().all(|(key, ..)| is_for_guests(key))
             && spoiled_list(bucket).is_none()
     })
+}
+
+#[test]
+fn no_own_key_passes_for_a_part_of_a_collection() {
+    assert_eq!(OWN_KEYS.into_iter().find(|&key| PartId::of(key).is_some()), None);
 }

@@ -14,7 +14,7 @@ use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
 use super::taken;
 use crate::api::ageing::undated;
-use crate::api::own_keys::{FIRST_SIGHTING, OWN_KEYS, RESTORED, TAKEN};
+use crate::api::own_keys::{FINISHED, FIRST_SIGHTING, OWN_KEYS, RESTORED, TAKEN};
 use crate::api::receipts::{Restoring, holds_receipts, withhold};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::shutting_out::announce;
@@ -23,7 +23,7 @@ use crate::api::stamp::Stamp;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
-use crate::encoding::keys::REDIS_SCRIPTS;
+use crate::encoding::keys::{REDIS_SCRIPTS, unless_spoiled};
 use crate::encoding::marker::{Marker, Phase, Wall};
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
@@ -279,15 +279,18 @@ impl Attempt {
     /// Lets clients in. For whoever has written all of the backup. If `may_repeat`, a repeat succeeds too.
     pub fn finish(self, harbor: &Harbor, may_repeat: bool) -> Result<()> {
         let salt = self.salt;
-        let finish = move |tx: &mut Tx| {
+        Marker::transaction(harbor, Mode::Write).run(move |tx| {
+            // A token would outlast a flush, and stand in the way of the next backup.
+            if may_repeat {
+                let last = unless_spoiled(tx.read(FINISHED, Mode::Write))?;
+                if last.is_some_and(|(_, last)| last[..] == salt.to_le_bytes()) {
+                    return Ok(());
+                }
+                tx.write(FINISHED, Some((Envelope::default(), &salt.to_le_bytes())))?;
+            }
             Marker::loading(tx, salt)?.end_loading(tx)?;
             tx.write(MARKER, None)
-        };
-        let transaction = Marker::transaction(harbor, Mode::Write);
-        match may_repeat {
-            true => transaction.token(format!("restore {salt:x} ends")).run(finish),
-            false => transaction.run(finish),
-        }
+        })
     }
 }
 

@@ -472,17 +472,29 @@ fn a_restore_does_not_finish_without_the_keys_that_another_handle_has_held_back(
 }
 
 #[test]
-fn a_backup_has_no_parts_of_a_collection_that_has_been_dropped() {
-    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
-    let (node, ships) = (&cluster.nodes[0], harbor::Queue::<String>::new("ships"));
-    let filled = ships.clone();
-    node.atomically(move |tx| (0..2000).try_for_each(|n| filled.push_back(tx, &format!("{n:01000}"))))
-        .unwrap();
-    node.atomically(move |tx| ships.clear(tx)).unwrap();
-    let bytes = node.admin().save_backup(dir.path().join("backup")).unwrap().bytes;
-    harbor_known_bugs::expect_failure(1725, "of garbage", || {
-        assert!(bytes < 100_000, "it has {bytes} bytes of garbage")
-    });
+fn the_parts_of_a_dropped_collection_neither_count_in_a_backup_nor_are_restored() {
+    let (old, new, dir) = (one_node(), one_node(), tempfile::tempdir().unwrap());
+    let (old, new, file) = (&old.nodes[0], &new.nodes[0], dir.path().join("backup"));
+    let queue = |name| Queue::<String>::new(name);
+    let fill = |name, length| {
+        old.atomically(move |tx| {
+            (0..length).try_for_each(|n| queue(name).push_back(tx, &format!("{n:01000}")))
+        })
+    };
+    let size = |entries: Vec<Entry>| entries.iter().map(Entry::size).sum::<u64>();
+    fill("trucks", 50).unwrap();
+    // The collector may come first.
+    let bytes = loop {
+        fill("ships", 2000).and(old.atomically(move |tx| queue("ships").clear(tx))).unwrap();
+        let bytes = old.admin().save_backup(&file).unwrap().bytes;
+        if file.metadata().unwrap().len() > 1_000_000 {
+            break bytes;
+        }
+    };
+    assert!((50_000..100_000).contains(&bytes), "it counts {bytes} bytes");
+    new.admin().restore_backup(&file, false).unwrap();
+    assert!(size(entries(new)) < 100_000);
+    assert_eq!(new.atomically(move |tx| queue("trucks").range(tx, ..)).unwrap().len(), 50);
 }
 
 /// Roots and tokens' results wait for `finish`, even after `end_tokens`.

@@ -36,7 +36,7 @@ fn a_local_replace_that_is_repeated_adds_one_node() {
 }
 
 #[test]
-fn a_flushed_cluster_that_has_had_no_token_takes_another_backup() {
+fn bug_1944_a_flushed_cluster_that_has_had_no_token_takes_another_backup() {
     let cluster = Cluster::up("--nodes 1");
     let [first, second] = ["Aurora", "Borealis"].map(|ship| {
         cluster.redis::<()>(0, &format!("SET berth:1 {ship}")).unwrap();
@@ -48,5 +48,5 @@ fn a_flushed_cluster_that_has_had_no_token_takes_another_backup() {
     cluster.wait_until_healthy();
     cluster.redis::<()>(0, "FLUSHALL").unwrap();
     let (is_done, said) = attempt(&cluster, &format!("restore {second}"));
-    expect_failure(1944, "part of another backup", || assert!(is_done, "{said}"));
+    assert!(is_done, "{said}");
 }
