@@ -3,7 +3,7 @@
 import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Generic, Literal, TypeVar
 
@@ -13,6 +13,18 @@ from ._errors import EncodingError, TimedOut, UsageError
 from ._results import wait, wait_async, wait_until
 
 T = TypeVar("T")
+R = TypeVar("R")
+
+
+def records(cls: type[R], found: Iterable[dict[str, Any]], codec: object) -> list[R]:
+    """Each keeps its `dict` of fields, and takes the others from its class. A frozen class's `__init__` is far slower."""
+    made = []
+    for fields in found:
+        fields["_codec"] = codec
+        record = object.__new__(cls)
+        object.__setattr__(record, "__dict__", fields)
+        made.append(record)
+    return made
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)
@@ -79,8 +91,7 @@ class Change(Generic[T]):
     @property
     def edits(self) -> list[Edit[T]]:
         """Their values and items have the reader's type too."""
-        codec = self._codec(self.key)
-        return [Edit(**fields, _codec=codec) for fields in self._edits]
+        return records(Edit, self._edits, self._codec(self.key))
 
 
 @dataclass(frozen=True, eq=False)
@@ -131,7 +142,7 @@ class Commits(Generic[T]):
         if not self._page:
             return None
         position, millis, changes = self._page[0]
-        commit = Commit(position, millis / 1000, [Change(**it, _codec=self._codec) for it in changes])
+        commit = Commit(position, millis / 1000, records(Change, changes, self._codec))
         # A signal's handler may raise at any call. So the last steps make none.
         del self._page[0]
         self.position = position if self._page else self._page_end
@@ -193,4 +204,4 @@ class PrefixSnapshot(Generic[T]):
 
     def _take(self, page: list[dict[str, Any]] | None, position: str) -> list[Change[T]] | None:
         self._position = position
-        return None if page is None else [Change(**fields, _codec=self._codec) for fields in page]
+        return None if page is None else records(Change, page, self._codec)

@@ -6,7 +6,7 @@ from typing import Any, Generic, Literal, TypeVar, cast
 from . import _native
 from ._codec import Codec
 from ._errors import EncodingError
-from ._feed import Edit
+from ._feed import Edit, records
 from ._results import wait, wait_async
 from ._values import Named
 
@@ -39,7 +39,7 @@ class Entry(Named, Generic[T]):
             raise EncodingError(
                 f"{self!r} is a {kind}, and a scan has only the values of objects. Take a snapshot"
             )
-        edits: list[Edit[T]] = [Edit(**fields, _codec=codec) for fields in found]
+        edits: list[Edit[T]] = records(Edit, found, codec)
         items: Any
         if kind == "queue":
             items = [item for edit in edits for item in edit.items]
