@@ -113,3 +113,13 @@ A fixed buffer also ends Linux's tuning, and a usual host caps it at 208 KB, whi
 - **That the tunnel fills before a loop does,** so that twelve hubs would serve best. The simulator said so too. It gives a thread on the worst host over half of a core.
 - **That a larger pool has twelve quiet machines.** We probed 21, and later four more. Those that we kept were as bad a minute later.
 - **That cores which never sleep are not taken away.** With a spinning process of the lowest priority on each, the floor had 55 / 125 and little stolen. In the next run the worst machine lost 44% again.
+
+# Before the release
+
+## The questions
+One machine answers none of these: it cannot lose its power in part, and all its nodes stall together.
+
+1. With stores, at the main job's rate, is anything lost when one machine, five or all twelve lose their power, with keepers killed and frozen around that? Or when a site is really cut off?
+2. Does the peak hold on twelve machines with a line of 8,000? If not, what stops it: the patience with late rounds, the window, or the tour?
+3. Does the flat job hold twice its rate?
+4. What does a killed hub cost there?
