@@ -1,6 +1,6 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
-use harbor_core::views::{Cell, Command};
+use harbor_core::views::{Cell, Command, Reason};
 use harbor_core::{Lane, MessageKind, NodeId, Rare};
 use harbor_sim::{MachineModel, Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
@@ -87,6 +87,22 @@ fn two_halves_with_the_leader_between_all_serve_after_one_view_and_spread_out_ag
             story.describe()
         );
     }
+}
+
+#[test]
+fn beside_dead_links_only_the_view_that_a_restore_asks_for_sends_transactions_to_its_marker() {
+    let mut story = port(24);
+    let leader = story.leader().unwrap();
+    cut_in_halves(&mut story, &[leader]);
+    expect_all_serve(&mut story, 1, ONE_PAUSE);
+    let around_links = story.view();
+    assert!(around_links.reason == Reason::DeadLinks && !around_links.reason.may_be_restore());
+
+    let restorer = all_but(&story, &[leader])[0];
+    story.announce_restore(restorer);
+    story.run_until("the next view", |story| story.view().id > around_links.id);
+    assert!(story.view().reason.may_be_restore());
+    expect_all_serve(&mut story, 0, ms(1000));
 }
 
 #[test]

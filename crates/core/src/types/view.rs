@@ -54,7 +54,7 @@ pub enum Reason {
     Improvement,
     /// A role holder's links, processor or disk were much slower than its peers'.
     HolderSlow,
-    /// Whatever ended the last view, this one is assigned around links that were found dead.
+    /// Whatever but a restore ended the last view, this one is assigned around links that were found dead.
     DeadLinks,
     /// A restore has begun, and no node may serve until it knows.
     Restore,
@@ -182,9 +182,9 @@ impl Reason {
         matches!(self, HolderStops | HolderSlow | Improvement | Membership | Feed)
     }
 
-    /// Whether a restore may have asked for the view.
+    /// Whether a restore may have asked for the view. Each transaction that waits then needs a second turn, for the marker.
     pub fn may_be_restore(self) -> bool {
-        matches!(self, Reason::Restore | Reason::DeadLinks)
+        self == Reason::Restore
     }
 
     /// Views that clients ask for may, or a steady stream of them would put off for ever the calm that an improvement waits for.

@@ -265,6 +265,13 @@ impl<B: Body> World<B> {
         self.give(node, Input::Command(command));
     }
 
+    /// Has a running member ask once for the view that announces a restore.
+    pub fn announce_restore(&mut self, node: NodeId) {
+        let party = &mut self.process_mut(node).expect("the node is up").node;
+        party.as_member_mut().expect("it is a member").announce_restore();
+        self.poll_soon(node);
+    }
+
     /// Asks a running node for a page. The answer will show in [`World::take_page`].
     pub fn scan(&mut self, node: NodeId, scan: Scan, max_objects: usize) -> ScanId {
         let clock = self.clock(node);

@@ -476,7 +476,7 @@ impl ViewChanger {
         let eligible = choices.into_iter().find(|choice| !choice.is_empty())?;
         let mut preferred = self.slow_holders.preferred(cx.now, detector);
         preferred.retain(|&node| eligible.iter().any(|(member, _)| member.id == node));
-        let settings = &cx.node.settings;
+        let (settings, avoids_links) = (&cx.node.settings, self.connectivity.has_dead_links());
         Some(assign(&PlacementInput {
             id: state.next_view(),
             members,
@@ -492,7 +492,7 @@ impl ViewChanger {
             ample_slack: settings.ample_slack,
             rebalance: reason.may_move_tables() && self.is_warm(cx, state, detector),
             written_off: &state.written_off,
-            reason: if self.connectivity.has_dead_links() { Reason::DeadLinks } else { reason },
+            reason: if avoids_links && !reason.may_be_restore() { Reason::DeadLinks } else { reason },
         }))
     }
 }
