@@ -87,9 +87,40 @@ These came together, and were not timed apart.
 [`fetch-by-spans.patch`](../experiments/feed/fetch-by-spans.patch), on 821e1aea, goes further: a hub asks for spans of epochs that it sizes itself, four at a time, so that no home cuts a fetch short for the others. It passed 200 seeds.
 But its only timing ran beside the whole test suite. There p99 was up to 19 ms with one reader, and 1.1 s at a million deliveries a second, and its run on 600 nodes did not end in time. It has shown no gain, so it stays out.
 
+### Each way in, on inputs that nobody had tuned to
+One run each on five nodes of 46a7d4b4, at a load of about 120, so only processor time counts. Each figure is seconds in the nodes + seconds in the client.
+
+| | 500,000 keys of 40 bytes | 1,000 of 200 KB | 20,000 fields of ten hashes |
+|---|---|---|---|
+| Writing them, watched and followed | 5.2 | 15 | 1.4 |
+| The follower of an archive, meanwhile | 0.2 | 0.7 | 0.06 |
+| `harbor changes` | 0.1 + 0.09 | 0.8 + 0.3 | 0.01 + 0.02 |
+| `CHANGES`, with no JSON parsed | 0.2 + 0.02 | 0.4 + 0.2 | 0.02 |
+| Python's `changes`, as it is now | 0.1 + **0.8** | 0.2 + 0.2 | 0.05 |
+| Python's `snapshot_of`, likewise | 0.1 + **1.2** | 0.08 + 0.07 | 0.03 |
+| `harbor backup` | 0.3 + 0.1 | 0.3 + 0.4 | 0.01 + 0.01 |
+| Half of the keys, by their prefix, from the archive | 3.0 + 0.7 | 4.2 + 2.3 | 0.05 + 0.04 |
+
+Python was furthest from the others: a frozen dataclass sets each of its eight fields by a call. A change now keeps the `dict` that it came in.
+In three runs in turn, on one node, a change took 2.0 to 2.2 µs and not 2.9 to 4.8, and a snapshot's key 1.4 to 2.2 and not 3.1 to 5.6.
+
+A restore costs the nodes what writing its keys does. Its command makes the whole state before it takes one prefix, so a small prefix of a large archive is dear. That was left.
+
+| Through the Redis port | Harbor's five nodes | Redis, which stores none |
+|---|--:|--:|
+| 100,000 messages of 50 bytes, to one subscriber | 0.9 | 0.05 |
+| 5,000, to 200 | 0.7 | 0.4 |
+| 5,000, beside 5,000 patterns that match none | 0.7 | 0.5 |
+| 500 of 200 KB, to ten | 4.5 | 0.4 |
+
+The first and the last have flat profiles, with page faults and switches at the top. The last costs about what a `SET` of each would.
+
 ## How we know
 `harbor sim --feed` keeps three mirrors through every kind of fault, and compares each with the committed history after every commit. Its operator sometimes keeps little, or stops watching; otherwise no reader may be refused.
 300 seeds had 317,199 transactions and 1,874 views.
+
+Seed 95000011 once left a log over its budget, at a commit that nobody noted. At 46a7d4b4 it passes, as do the 1,500 from 95000000 on, with 9,151 views. **So it was never traced.**
+The budget and its judge both count the feed's pieces as data. Each order to the feed ends a view, and [views that ended before their checkpoints had kept pace](room.md) did overfill the log until df2013b6. That may be the cause, but is a guess.
 
 | Planted bug | First seed that caught it |
 |---|--:|

@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925", 30: "b3ee2c13"}
+COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925", 30: "b3ee2c13", 31: "254f6e77"}
 # The disks remember their peers' addresses, and whoever opens them tries those too. So nothing else uses this one.
 HOST = f"127.29.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
 ACCOUNTS = 20
@@ -207,6 +207,7 @@ class Cluster:
         file = self.folder / "cluster.toml"
         file.write_text((self.last_file or file.read_text()).replace(f"{self.folder}/", ""))
         disks = [f"node-{node}" for node in self.members()] + [path.name for path in self.folder.glob("apart-*")]
+        disks += [path.name for path in self.folder.glob("store")]
         command = ["tar", "-I", "xz -9", "-cf", str(archive), "cluster.toml", "manifest.json", *disks]
         subprocess.run(command, cwd=self.folder, check=True)
 
@@ -305,6 +306,44 @@ def lent(cluster: Cluster) -> None:
     cluster.last_file = usual
 
 
+def followed(cluster: Cluster) -> None:
+    """The nodes share a store, and the feed is kept. A backup follows a flush and a restore, into `apart-archive`."""
+    file = cluster.folder / "cluster.toml"
+    cluster.kill(cluster.processes)
+    file.write_text(file.read_text().replace("data_dir =", 'store = "store"\ndata_dir ='))
+    cluster.start(cluster.members())
+    cluster.await_health()
+    cluster.run("feed --dir . --watch fed: --keep-s 1000000000")
+    follower = subprocess.Popen(cluster.command("backup apart-archive --follow --dir ."), cwd=cluster.folder)
+    try:
+        time.sleep(5)
+        client, flusher = Client(0), threading.Thread(target=Client(1).ask, args=["FLUSHALL"])
+        client.ask("MSET", *(word for number in range(9000) for word in (f"flushed:{number}", 1)))
+        flusher.start()
+        while client.ask("GET", "flushed:0"):
+            pass
+        client.ask("SET", "spared", "Europa")
+        assert flusher.is_alive(), "the flush has ended first"
+        flusher.join()
+        cluster.answers += [(["GET", "spared"], "Europa"), (["GET", "flushed:0"], None)]
+        cluster.run(f"restore --dir . --overwrite {HERE.parent}/{cluster.number}.backup")
+        present = client.ask("CHANGES", "fed:", "$")
+        assert isinstance(present, list)
+        commands = ["SET fed:text Fortuna PXAT 99000000000000", "RPUSH fed:list a b", "LPOP fed:list", "HSET fed:hash a 1"]
+        commands += ["ZADD fed:sorted 1.5 a", "XADD fed:stream 1-1 a 1", "DEL fed:text", "SET fed:end 1"]
+        for command in commands:
+            client.ask(*command.split())
+        question = ["CHANGES", "fed:", str(present[0]), "COUNT", str(len(commands) - 1)]
+        # A page may end early, at what the hub has fetched so far.
+        while '"deleted"' not in str(page := client.ask(*question)):
+            time.sleep(0.1)
+        cluster.answers.append((question, page))
+        cluster.write("last")
+        time.sleep(5)
+    finally:
+        follower.kill()
+
+
 def upgraded(cluster: Cluster) -> None:
     """Its disks hold what the programs of every format wrote."""
     for number in (27, 28):
@@ -332,6 +371,7 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     "29-rehearsed": (29, 3, rehearsed),
     "30-changed": (30, 4, changed),
     "30-lent": (30, 7, lent),
+    "31-followed": (31, 3, followed),
 }
 
 
@@ -341,8 +381,8 @@ def make(programs: Path, name: str, archive: Path) -> None:
         cluster = Cluster(programs, Path(folder), number, nodes)
         try:
             cluster.found()
-            # What the first loses is left to chance, so its manifest could promise no answer. The second needs none.
-            write = cluster.write if story not in (holed, rehearsed) else lambda _: None
+            # What the first loses is left to chance, so its manifest could promise no answer. The second needs none, and the third has its own.
+            write = cluster.write if story not in (holed, rehearsed, followed) else lambda _: None
             write("first")
             if story:
                 story(cluster)

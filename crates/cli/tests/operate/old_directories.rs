@@ -12,12 +12,14 @@ use std::time::Duration;
 
 #[test]
 fn a_lone_node_of_each_format_opens_whole() {
-    ["26-one", "27-one", "28-one", "29-one", "30-one"].into_iter().for_each(opens_whole);
+    ["26-one", "27-one", "28-one", "29-one", "30-one", "31-one"].into_iter().for_each(opens_whole);
 }
 
 #[test]
 fn an_erasure_coded_cluster_of_each_format_opens_whole() {
-    ["26-seven", "27-seven", "28-seven", "29-seven", "30-seven"].into_iter().for_each(opens_whole);
+    ["26-seven", "27-seven", "28-seven", "29-seven", "30-seven", "31-seven"]
+        .into_iter()
+        .for_each(opens_whole);
 }
 
 #[test]
@@ -33,6 +35,20 @@ fn a_cluster_whose_members_had_changed_opens_whole() {
 #[test]
 fn a_cluster_whose_hub_wrote_its_members_files_opens_whole() {
     opens_whole("30-lent");
+}
+
+/// Its manifest has lines of the feed, and a key that was written during a flush.
+#[test]
+fn a_cluster_with_a_store_and_a_feed_opens_whole_and_so_does_its_archive() {
+    let (cluster, manifest) = Cluster::old("31-followed");
+    cluster.run("cluster up");
+    is_whole(&cluster, &manifest);
+
+    let (new, archive) = (Cluster::up("--nodes 1"), cluster.dir().join("apart-archive"));
+    new.run(&format!("restore {}", archive.display()));
+    Samples("pinned").check(&new.resp_address(0));
+    let found = ["EXISTS flushed:0", "EXISTS spared", "LLEN last:list", "STRLEN last:large"];
+    assert_eq!(found.map(|command| new.redis::<usize>(0, command).unwrap()), [0, 1, 400, 100_000]);
 }
 
 #[test]

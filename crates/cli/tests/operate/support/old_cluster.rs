@@ -1,7 +1,7 @@
 //! The clusters in `formats/directories`, which released programs wrote until they were killed.
 
 use super::{Cluster, Samples, connect, eventually, in_repository};
-use harbor::{Format, Harbor, Object};
+use harbor::{Format, Harbor, NodeConfig, Object};
 use harbor_admin::cluster::addresses::on_free_ports;
 use serde::Deserialize;
 use serde_json::Value;
@@ -31,7 +31,9 @@ impl Cluster {
         fs::create_dir_all(dir.join("logs")).unwrap();
         assert!(Command::new("tar").arg("-xf").arg(archive).current_dir(&dir).status().unwrap().success());
         let mut config = cluster.config();
-        config.nodes = on_free_ports(&dir, &Vec::from_iter(config.nodes.iter().map(|node| node.id))).unwrap();
+        let moved = on_free_ports(&dir, &Vec::from_iter(config.nodes.iter().map(|node| node.id))).unwrap();
+        let keep_store = |(old, new): (NodeConfig, _)| NodeConfig { store: old.store, ..new };
+        config.nodes = config.nodes.into_iter().zip(moved).map(keep_store).collect();
         config.test_cluster = true;
         config.save(dir.join("cluster.toml")).unwrap();
         (cluster, serde_json::from_slice(&fs::read(dir.join("manifest.json")).unwrap()).unwrap())
