@@ -8,7 +8,7 @@
 
 use super::code::{fragment_len, is_replicated};
 use super::echoes::{self, Sources};
-use crate::types::messages::{CheckpointEntry, ShardUpdate, Write, keep_last};
+use crate::types::messages::{CheckpointEntry, ShardUpdate, Write, add_to_pack, keep_last};
 use crate::types::prefetch::{Burst, READ_AHEAD};
 use crate::types::{Epoch, Format, ObjectId, Value};
 
@@ -118,6 +118,11 @@ pub(super) fn merge(
 /// Adds the block's contents to those updates.
 fn split(mut block: &[u8], format: Format, by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
     let (mut epoch, whole) = (Epoch(0), block);
+    // A block's writes are in order, so those to one shard mostly make one pack.
+    let (mut pack, mut packed_shard) = (Vec::new(), 0);
+    let end_pack = |update: &mut Option<ShardUpdate>, pack: &mut Vec<u8>| {
+        update.iter_mut().for_each(|update| update.writes.push_pack(pack))
+    };
     while !block.is_empty() {
         let (object, rest) = block.split_first_chunk()?;
         let ((tag, mut value), rest) = postcard::take_from_bytes::<(u64, &[u8])>(rest).ok()?;
@@ -135,12 +140,18 @@ fn split(mut block: &[u8], format: Format, by_shard: &mut [Option<ShardUpdate>])
             }
             continue;
         }
-        let Some(update) = &mut by_shard[object.shard(by_shard.len())] else { continue };
-        match (tag & 1, value.into()) {
-            (0, value) => update.writes.push(Write { object, version: tag >> 1, value }),
-            (_, value) => update.checkpoint.push(CheckpointEntry { object, epoch, value }),
+        let (shard, version) = (object.shard(by_shard.len()), tag >> 1);
+        if shard != packed_shard {
+            end_pack(&mut by_shard[std::mem::replace(&mut packed_shard, shard)], &mut pack);
+        }
+        let Some(update) = &mut by_shard[shard] else { continue };
+        if tag & 1 == 1 {
+            update.checkpoint.push(CheckpointEntry { object, epoch, value: value.into() });
+        } else if !add_to_pack(&mut pack, object, version, value) {
+            update.writes.push(Write { object, version, value: value.into() });
         }
     }
+    end_pack(by_shard.get_mut(packed_shard)?, &mut pack);
     Some(())
 }
 

@@ -44,16 +44,17 @@ impl Writes {
     pub fn pack(&mut self, writes: &[Write], scratch: &mut Vec<u8>) {
         scratch.clear();
         for write in writes {
-            if write.value.len() > LONGEST_PACKED {
+            if !add_to_pack(scratch, write.object, write.version, &write.value) {
                 self.shared.push(write.clone());
-                continue;
             }
-            scratch.extend_from_slice(&write.object.0.to_le_bytes());
-            scratch.extend_from_slice(&write.version.to_le_bytes());
-            scratch.extend_from_slice(&(write.value.len() as u16).to_le_bytes());
-            scratch.extend_from_slice(&write.value);
         }
-        self.packs.extend((!scratch.is_empty()).then(|| scratch[..].into()));
+        self.push_pack(scratch);
+    }
+
+    /// Takes what [`add_to_pack`] has gathered for one shard.
+    pub fn push_pack(&mut self, pack: &mut Vec<u8>) {
+        self.packs.extend((!pack.is_empty()).then(|| pack[..].into()));
+        pack.clear();
     }
 
     pub fn push(&mut self, write: Write) {
@@ -147,6 +148,19 @@ pub(crate) fn keep_last<T>(writes: &mut Vec<T>, object_and_version: impl Fn(&T) 
         }
         object == kept_object
     });
+}
+
+/// Returns false if the value is too long for that.
+#[inline]
+pub(crate) fn add_to_pack(pack: &mut Vec<u8>, object: ObjectId, version: u64, value: &[u8]) -> bool {
+    let fits = value.len() <= LONGEST_PACKED;
+    if fits {
+        pack.extend_from_slice(&object.0.to_le_bytes());
+        pack.extend_from_slice(&version.to_le_bytes());
+        pack.extend_from_slice(&(value.len() as u16).to_le_bytes());
+        pack.extend_from_slice(value);
+    }
+    fits
 }
 
 fn unpack<'a>(pack: &mut &'a [u8]) -> Option<WriteRef<'a>> {
