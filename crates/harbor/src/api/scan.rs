@@ -27,7 +27,9 @@ pub(crate) const SNAPSHOT_PAGE: usize = 4096;
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    #[serde(with = "serde_bytes")]
     pub key: Vec<u8>,
+    #[serde(with = "serde_bytes")]
     pub value: Vec<u8>,
     /// The value's kind and expiry.
     pub envelope: Envelope,
