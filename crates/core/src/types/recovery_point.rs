@@ -265,6 +265,13 @@ impl History {
         epoch >= self.log_start && self.view_span_of(epoch).is_some_and(|view_span| view_span.tag == tag)
     }
 
+    /// The epochs at which [`History::needs`] may change its answer for a tag, in order.
+    pub(crate) fn cuts(&self) -> Vec<Epoch> {
+        let mut cuts = Vec::from_iter(self.view_spans.iter().map(|span| span.first).chain([self.log_start]));
+        cuts.sort_unstable();
+        cuts
+    }
+
     /// The earlier memberships that have epochs at or after `from`.
     pub(crate) fn rosters_from(&self, from: Epoch) -> &[Roster] {
         &self.rosters[self.rosters.partition_point(|roster| roster.last < from)..]

@@ -31,7 +31,8 @@ use std::sync::Arc;
 /// The `epoll` token on which to call [`Disk::reap`].
 pub(crate) const COMPLETIONS: u64 = 1;
 const MAX_OPEN_FILES: usize = 16;
-const THREADS: usize = 4;
+/// One is left for the log, though the reads of an audit, a recovery and a repair all hang.
+const THREADS: usize = 7;
 
 pub(crate) type DiskTask = Box<dyn FnOnce() + Send>;
 

@@ -177,7 +177,7 @@ impl FragmentStore {
         if found_damage {
             self.forget_damaged(cx, &damaged);
         } else if !damaged.is_empty() {
-            self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
+            self.drop_batches(cx, damaged.iter().map(|&key| key..=key));
             self.sharing.suspect(damaged);
         }
         ReadBack { intact, found_damage }
@@ -186,6 +186,6 @@ impl FragmentStore {
     pub fn forget_damaged(&mut self, cx: &mut Context, damaged: &BTreeSet<Key>) {
         self.marks.note_damaged(damaged.last().copied());
         self.damaged += damaged.len() as u64;
-        self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
+        self.drop_batches(cx, damaged.iter().map(|&key| key..=key));
     }
 }

@@ -4,23 +4,26 @@
 
 use super::FragmentStore;
 use super::record::Key;
+use super::stretches::stretches;
 use crate::context::Context;
 use crate::types::recovery_point::{History, Progress, ViewTag};
-use std::collections::BTreeSet;
 
 impl FragmentStore {
     /// `history` is that of the newest recovery point, as the `current` view has it.
     pub fn free_dead(&mut self, cx: &mut Context, history: &History, current: ViewTag) {
         let progress = self.progress();
-        self.retain(cx, |tag, epoch| !is_dead((tag, epoch), history, current, progress));
+        self.retain(cx, &history.cuts(), |tag, epoch| !is_dead((tag, epoch), history, current, progress));
     }
 
     /// How many bytes it can store after [`FragmentStore::free_dead`].
     pub fn room(&self, cx: &Context, history: &History, current: ViewTag) -> u64 {
-        let kept = self.index.iter().filter(|&(&key, _)| !is_dead(key, history, current, self.progress()));
-        let kept = BTreeSet::from_iter(kept.filter_map(|(_, place)| place.own_segment()));
-        let in_use: u64 = kept.into_iter().filter_map(|segment| self.segments.len_in_use(segment)).sum();
-        cx.disk_space.free_bytes().saturating_add(self.segments.bytes() - in_use)
+        let (cuts, progress) = (history.cuts(), self.progress());
+        let dead =
+            stretches(&self.index, &cuts).filter(|it| is_dead(*it.start(), history, current, progress));
+        let dead = dead.flat_map(|stretch| self.index.range(stretch)).filter_map(|(_, it)| it.own_segment());
+        // The newest label moves on with the first record.
+        let released = dead.chain(self.synced.map(|(_, segment)| segment));
+        cx.disk_space.free_bytes().saturating_add(self.segments.free_bytes_without(released))
     }
 
     /// How many more bytes it can store. A keeper writes to its free segments in the store, and not to a member's own.

@@ -3,6 +3,7 @@
 //! Overwriting a file is about twice as fast as growing one, so segments are allocated ahead and recycled.
 //! Removing one can hold up the whole disk while its blocks are discarded, so a surplus goes slowly.
 
+use super::segment_files::SegmentFiles;
 use crate::context::Context;
 use crate::types::Time;
 use crate::types::disk::{ALIGN, File, Op};
@@ -16,7 +17,7 @@ const MOST_SPARES: usize = 4;
 pub(super) struct Segments {
     /// No file is removed meanwhile.
     pub are_kept: bool,
-    files: BTreeMap<u32, Segment>,
+    files: SegmentFiles,
     /// Where the next record goes.
     end: Option<(u32, u64)>,
     /// How full the current segment gets before the next is made ready. All members fill theirs in step, so
@@ -31,34 +32,35 @@ pub(super) struct Segments {
     packing: Option<i64>,
 }
 
-#[derive(Default)]
-struct Segment {
-    len: u64,
-    /// The serial number of its first record.
-    serial: u64,
-    /// Needed fragment batches in it, and one more if it has the newest label. Without any, it is free.
-    uses: usize,
-}
-
 impl Segments {
     pub fn found(&mut self, segment: u32, len: u64, serial: u64) {
-        self.files.insert(segment, Segment { len, serial, ..Segment::default() });
+        self.files.add(segment, len, serial);
     }
 
     pub fn retain(&mut self, segment: u32) {
-        self.file(segment).uses += 1;
+        self.files.change(segment, |file| file.uses += 1);
     }
 
     pub fn release(&mut self, segment: u32) {
-        self.file(segment).uses -= 1;
+        self.files.change(segment, |file| file.uses -= 1);
     }
 
     pub fn bytes(&self) -> u64 {
-        self.files.values().map(|file| file.len).sum()
+        self.files.bytes()
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.files.values().filter(|file| file.uses == 0).map(|file| file.len).sum()
+        self.files.unused_bytes()
+    }
+
+    /// What would be free, if each of these were released.
+    pub fn free_bytes_without(&self, released: impl Iterator<Item = u32>) -> u64 {
+        let mut times = BTreeMap::<u32, usize>::new();
+        released.for_each(|segment| *times.entry(segment).or_default() += 1);
+        let freed = times
+            .into_iter()
+            .filter_map(|(segment, times)| self.files.get(segment).filter(|it| it.uses == times));
+        self.free_bytes() + freed.map(|file| file.len).sum::<u64>()
     }
 
     pub fn count(&self) -> usize {
@@ -67,7 +69,7 @@ impl Segments {
 
     /// Its length, if anything in it is needed.
     pub fn len_in_use(&self, segment: u32) -> Option<u64> {
-        self.files.get(&segment).filter(|file| file.uses > 0).map(|file| file.len)
+        self.files.get(segment).filter(|file| file.uses > 0).map(|file| file.len)
     }
 
     fn has_room(&self, cx: &Context, len: u64) -> bool {
@@ -80,16 +82,16 @@ impl Segments {
 
     /// Whether a record of this length goes in the open segment.
     pub fn takes(&self, cx: &Context, len: u64) -> bool {
-        let has_rest = |(segment, offset)| offset < self.files[&segment].len;
+        let has_rest = |(segment, offset)| offset < self.files.len_of(segment);
         self.has_room(cx, len) || self.packing.is_some() && self.end.is_some_and(has_rest)
     }
 
     /// Otherwise packed segments would take new space, while free ones hold what they will never be needed for.
     pub fn make_up_for_growth(&mut self, cx: &mut Context) {
         while let Some(grown @ 1..) = self.packing
-            && let [oldest, _, ..] = self.free()[..]
+            && let Some(oldest) = self.oldest_of_several_free()
         {
-            self.packing = Some(grown - self.files[&oldest].len as i64);
+            self.packing = Some(grown - self.files.len_of(oldest) as i64);
             self.remove(cx, oldest);
         }
     }
@@ -110,7 +112,7 @@ impl Segments {
 
     /// Moves on to that segment, whose first record has this serial number.
     pub fn open_at(&mut self, cx: &mut Context, segment: u32, serial: u64) {
-        self.file(segment).serial = serial;
+        self.files.change(segment, |file| file.serial = serial);
         self.resume(cx, segment, 0);
     }
 
@@ -124,9 +126,8 @@ impl Segments {
     pub fn append(&mut self, len: u64) -> (u32, u64) {
         let (segment, offset) = self.end.expect("a segment is open");
         self.end = Some((segment, offset + len));
-        let file = self.file(segment);
-        let growth = (offset + len).saturating_sub(file.len);
-        file.len += growth;
+        let growth = (offset + len).saturating_sub(self.files.len_of(segment));
+        self.files.change(segment, |file| file.len += growth);
         self.packing = self.packing.map(|grown| grown + growth as i64);
         (segment, offset)
     }
@@ -141,18 +142,17 @@ impl Segments {
         }
         // Another program may take all the free space. A new view and a checkpoint's slice must still be written.
         if self.packing.is_none()
-            && self.files.values().filter(|file| file.uses == 0).take(MOST_SPARES).count()
-                < (self.files.len() / 4).min(MOST_SPARES)
+            && self.files.unused().len() < (self.files.len() / 4).min(MOST_SPARES)
             && cx.disk_space.free_bytes() / 8 > cx.settings.limits.segment_bytes
         {
-            let spare = self.create();
+            let spare = self.files.create();
             self.allocate(cx, spare);
         }
     }
 
     /// A record that makes its segment grow cannot use the free ones, so they must not hold most of the room.
     pub fn hold_no_more_than(&mut self, cx: &mut Context, bytes: u64) {
-        while let [oldest, _, ..] = self.free()[..]
+        while let Some(oldest) = self.oldest_of_several_free()
             && self.free_bytes() > bytes
             && !self.are_kept
         {
@@ -166,20 +166,22 @@ impl Segments {
         if self.are_kept {
             return;
         }
-        for segment in self.free() {
-            let file = self.file(segment);
-            if file.len > 2 * cx.settings.limits.segment_bytes {
-                self.remove(cx, segment);
-            }
+        let is_oversized = |&segment: &u32| self.files.len_of(segment) > 2 * cx.settings.limits.segment_bytes;
+        for segment in Vec::from_iter(self.free().filter(is_oversized)) {
+            self.remove(cx, segment);
         }
-        if self.remove_at.is_none() && self.surplus().is_some() {
+        self.plan_removal(cx);
+    }
+
+    fn plan_removal(&mut self, cx: &mut Context) {
+        if self.remove_at.is_none() && !self.are_kept && self.surplus().is_some() {
             self.remove_at = Some(cx.now + removal_pause(cx));
         }
     }
 
     pub fn remove_free(&mut self, cx: &mut Context) {
         if !self.are_kept {
-            self.free().into_iter().for_each(|segment| self.remove(cx, segment));
+            Vec::from_iter(self.free()).into_iter().for_each(|segment| self.remove(cx, segment));
         }
     }
 
@@ -189,53 +191,50 @@ impl Segments {
             && let Some(segment) = self.surplus()
         {
             self.remove(cx, segment);
-            self.shed(cx);
+            self.plan_removal(cx);
         }
         self.remove_at.unwrap_or(Time::NEVER)
     }
 
     /// The oldest free segment, if more are free than the log is likely to fill again soon.
     fn surplus(&self) -> Option<u32> {
-        let free = self.free();
-        let spare = ((self.files.len() - free.len()) / 2).max(3);
-        (free.len() > spare).then(|| free[0])
+        let is_unused = |segment: &u32| self.files.get(*segment).is_some_and(|file| file.uses == 0);
+        let free = self.files.unused().len() - self.open().into_iter().flatten().filter(is_unused).count();
+        let spare = ((self.files.len() - free) / 2).max(3);
+        self.free().next().filter(|_| free > spare)
     }
 
     fn remove(&mut self, cx: &mut Context, segment: u32) {
-        self.files.remove(&segment);
+        self.files.remove(segment);
         cx.disk(File::Segment(segment), Op::Remove);
     }
 
     fn allocate(&mut self, cx: &mut Context, segment: u32) {
-        let (file, len) = (self.file(segment), cx.settings.limits.segment_bytes);
-        if file.len < len {
-            file.len = len;
+        let len = cx.settings.limits.segment_bytes;
+        if self.files.len_of(segment) < len {
+            self.files.change(segment, |file| file.len = len);
             cx.disk(File::Segment(segment), Op::Allocate { len });
         }
     }
 
     /// Oldest first. They are reused in that order, so that each keeps its listing in the next.
-    fn free(&self) -> Vec<u32> {
-        let open = [self.end, self.other_end.0].map(|end| end.map(|(segment, _)| segment));
-        let mut free: Vec<u32> = self.files.keys().copied().collect();
-        free.retain(|&segment| self.files[&segment].uses == 0 && !open.contains(&Some(segment)));
-        free.sort_by_key(|segment| self.files[segment].serial);
-        free
+    fn free(&self) -> impl Iterator<Item = u32> {
+        let open = self.open();
+        self.files.unused().filter(move |&segment| !open.contains(&Some(segment)))
+    }
+
+    fn oldest_of_several_free(&self) -> Option<u32> {
+        self.free().next().filter(|_| self.free().nth(1).is_some())
+    }
+
+    fn open(&self) -> [Option<u32>; 2] {
+        [self.end, self.other_end.0].map(|end| end.map(|(segment, _)| segment))
     }
 
     /// The segment to open next.
     pub fn next(&mut self) -> u32 {
-        self.free().first().copied().unwrap_or_else(|| self.create())
-    }
-
-    fn create(&mut self) -> u32 {
-        let segment = (0..).find(|segment| !self.files.contains_key(segment)).expect("some number is free");
-        self.found(segment, 0, 0);
-        segment
-    }
-
-    fn file(&mut self, segment: u32) -> &mut Segment {
-        self.files.get_mut(&segment).expect("a segment in use is not removed")
+        let oldest = self.free().next();
+        oldest.unwrap_or_else(|| self.files.create())
     }
 }
 

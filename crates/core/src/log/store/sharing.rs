@@ -183,7 +183,7 @@ impl FragmentStore {
             let intact = tail.intact(cx);
             let lost = BTreeSet::from_iter(tail.keys().filter(|key| !intact.contains_key(key)));
             tail.keys().for_each(|key| _ = self.sharing.unaudited.remove(&key));
-            self.retain(cx, |tag, epoch| !lost.contains(&(tag, epoch)));
+            self.drop_batches(cx, lost.into_iter().map(|key| key..=key));
         }
         self.sharing.reader.iter_mut().for_each(|reader| reader.disk_done(cx, op, data));
     }
