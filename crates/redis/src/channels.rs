@@ -4,7 +4,7 @@
 //!
 //! Invariant: a connection misses no message silently. If its node misses one, or its own inbox overflows, it is closed.
 
-use crate::census::{self, Counts, Sought};
+use crate::census::{self, Counts, Roll, Sought};
 use crate::commands::filter::Glob;
 use crate::commands::publishing::{ChannelKind, SHARD};
 use crate::keyspace::Receivers;
@@ -135,12 +135,12 @@ impl Channels {
                     Delay::new(LINGER).await;
                 }
             };
-            let listed = census::stay_listed(harbor, || {
+            let listed = census::stay_listed(harbor, Roll::Relays, || {
                 self.audiences.lock().awaits_listing = false;
                 self.is_listed.notify_waiters();
             });
             or(or(all_have_left, listed), self.relay_from(harbor, start)).await;
-            census::leave_list(harbor).await;
+            census::leave_list(harbor, Roll::Relays).await;
         }
     }
 
@@ -148,7 +148,7 @@ impl Channels {
     async fn relay_from(&self, harbor: &Harbor, start: Position) {
         let (mut messages, mut bytes) = (Subscriber::after(harbor, b"", start), 0);
         while let Some(Ok(message)) = messages.next_async().await {
-            if message.channel == census::QUESTIONS {
+            if message.channel == Roll::Relays.questions() {
                 census::answer(harbor, &message.value.bytes, |sought| self.count(sought));
             }
             bytes += self.deliver(&message);

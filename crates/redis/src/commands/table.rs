@@ -248,6 +248,7 @@ pub static COMMANDS: &[Command] = &[
     command("client|getname", 2, ReadOnly, NONE, Session(ClientGetname)),
     command("client|id",     2, ReadOnly,  NONE, Session(ClientId)),
     command("client|info",   2, ReadOnly,  NONE, Session(ClientInfo)),
+    command("client|list",   2, ReadWrite, NONE, Listening(Count)),
     command("client|setinfo", 4, ReadOnly, NONE, Local(|_| Ok(Reply::OK))),
     command("client|setname", 3, ReadOnly, NONE, Session(ClientSetname)),
     command("command",      -1, ReadOnly,  NONE, Local(introspect)),

@@ -48,6 +48,7 @@ fn log_in(session: &mut Session, name: &[u8], password: &[u8]) -> Outcome {
             .map(|login| (name, session.presence.login.lock().insert(login).user.role)),
     };
     session.user = Some(user.ok_or("WRONGPASS invalid username-password pair or user is disabled.")?);
+    session.post_card();
     Ok(Reply::OK)
 }
 
@@ -79,6 +80,7 @@ fn hello(session: &mut Session, args: &[Arg]) -> Outcome {
     if let Some(name) = name {
         session.name = name;
     }
+    session.post_card();
     Ok(Reply::fields([
         ("server", Reply::bulk("redis")),
         ("version", Reply::bulk(REDIS_VERSION)),
@@ -90,7 +92,7 @@ fn hello(session: &mut Session, args: &[Arg]) -> Outcome {
     ]))
 }
 
-fn version(protocol: Protocol) -> usize {
+pub(super) fn version(protocol: Protocol) -> usize {
     if protocol == Protocol::Resp3 { 3 } else { 2 }
 }
 
@@ -103,6 +105,7 @@ fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
 
 fn client_setname(session: &mut Session, args: &[Arg]) -> Outcome {
     session.name = checked_name(&args[2])?;
+    session.post_card();
     Ok(Reply::OK)
 }
 
@@ -115,13 +118,7 @@ fn client_id(session: &mut Session, _: &[Arg]) -> Outcome {
 }
 
 fn client_info(session: &mut Session, _: &[Arg]) -> Outcome {
-    let (id, name, resp) = (session.id, session.name.escape_ascii(), version(session.protocol));
-    let user = session.user.as_ref().map_or("", |(user, _)| user);
-    let addr = session.address.map(|address| address.to_string()).unwrap_or_default();
-    Ok(Reply::Text(format!(
-        "id={id} addr={addr} name={name} db={} user={user} resp={resp}\n",
-        session.database
-    )))
+    Ok(Reply::Text(session.line() + "\n"))
 }
 
 /// `INFO` has only one statistic.

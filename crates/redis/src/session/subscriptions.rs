@@ -108,7 +108,7 @@ impl Session {
             Listening::Join(kind) => (kind, self.join(kind, args.split_off(1)).await),
             Listening::Leave(kind) => (kind, Ok(self.leave(kind, args.split_off(1)))),
             Listening::Count => {
-                let reply = self.count_subscribers(command.name, &args).await;
+                let reply = self.take_census(command.name, &args).await;
                 self.pipeline.push_reply(reply.unwrap_or_else(|error| error.reply()));
                 return Ok(());
             }
@@ -162,11 +162,14 @@ impl Session {
         Ok(confirmed)
     }
 
-    async fn count_subscribers(&mut self, command: &str, args: &[Arg]) -> Outcome {
+    async fn take_census(&mut self, command: &str, args: &[Arg]) -> Outcome {
         let sought = Sought::of(command, args)?;
         self.refusal.reply().map_or(Ok(()), Err)?;
-        let (harbor, own) =
-            (self.service.host.library().ok_or(NO_CHANNELS)?, self.service.channels.count(&sought));
+        let harbor = self.service.host.library().ok_or(NO_CHANNELS)?;
+        let own = match sought {
+            Sought::Clients => self.service.lines(false),
+            _ => self.service.channels.count(&sought),
+        };
         let counted = census::take(harbor, sought, own).await;
         counted.inspect_err(|error| {
             if matches!(error, Error::Harbor(error) if is_interruption(error)) {

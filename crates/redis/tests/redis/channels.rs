@@ -121,6 +121,30 @@ fn the_subscribers_of_all_nodes_are_counted_and_hear_on_when_another_node_dies()
 }
 
 #[test]
+fn a_client_list_has_all_of_its_own_node_and_the_named_ones_of_others() {
+    let cluster = Cluster::start(3);
+    let [mut asker, mut crane, _unnamed, mut tug] = [0, 1, 1, 2].map(|node| cluster.client(node));
+    crane.converse("CLIENT SETNAME crane -> +OK \n SELECT 3 -> +OK");
+    tug.ask("HELLO 2 SETNAME tug");
+    let mut await_list = |wanted: &[&str]| {
+        eventually("the list is so", || {
+            let list = asker.ask("CLIENT LIST").replace("\\n", " ");
+            let is_kept = |word: &&str| ["name=", "db=", "node="].iter().any(|field| word.starts_with(field));
+            let words = Vec::from_iter(list.split_whitespace().filter(is_kept));
+            let mut lines = Vec::from_iter(words.chunks(3).map(|line| line.join(" ")));
+            lines.sort();
+            lines == wanted
+        })
+    };
+    let lines = ["name= db=0 node=0", "name=crane db=3 node=1", "name=tug db=0 node=2"];
+    await_list(&lines);
+    cluster.nodes[2].halt();
+    await_list(&lines[..2]);
+    drop(crane);
+    await_list(&lines[..1]);
+}
+
+#[test]
 fn a_subscriber_that_does_not_read_is_closed_with_no_hole_and_holds_nobody_up() {
     let cluster = Cluster::start(1);
     let [mut idle, mut keen] = [0, 0].map(|node| subscriber(&cluster, node, "SUBSCRIBE news"));
