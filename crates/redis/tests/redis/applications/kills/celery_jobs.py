@@ -1,4 +1,4 @@
-"""For run.py: `celery_jobs.py PORT produce|work`. Tasks are acknowledged once they have run, as Celery advises for work that must not be lost."""
+"""For run.py: `celery_jobs.py PORT produce|work [TRANSPORT]`. Tasks are acknowledged once they have run, as Celery advises for work that must not be lost."""
 
 import contextlib
 import itertools
@@ -9,6 +9,8 @@ from celery import Celery
 
 app = Celery("jobs", broker=f"redis://127.0.0.1:{sys.argv[1]}")
 app.conf.update(task_acks_late=True, broker_transport_options={"visibility_timeout": 5})
+if sys.argv[3:]:
+    app.conf.broker_transport = sys.argv[3]
 
 
 def note(name, number):
@@ -26,6 +28,6 @@ if sys.argv[2] == "work":
     app.worker_main(["--quiet", "worker", "--pool", "solo", "--without-mingle", "--loglevel", "critical"])
 for number in itertools.count() if sys.argv[2] == "produce" else ():
     with contextlib.suppress(Exception):
-        lift.delay(number)
+        lift.apply_async([number], task_id=f"job-{number}.")
         note("queued", number)
     time.sleep(0.01)

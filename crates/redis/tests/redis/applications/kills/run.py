@@ -1,11 +1,13 @@
 """Counts the jobs that a queue loses while its workers and Harbor's nodes are killed. It fails if there are any.
 
-    run.py PROGRAM bullmq|celery SECONDS FAULT...
+    run.py PROGRAM bullmq|celery|celery-plus SECONDS FAULT...
 
 PROGRAM is `harbor`, or `redis-server` to compare. Each FAULT is `worker`, or a target of `harbor cluster fault kill`, such as
 `role:hub` or `minority`. They come in turn. It needs Celery, or Node with `bullmq` in NODE_PATH.
+`celery-plus` is Celery with the transport of the package `celery-redis-plus`.
 
 Clients reach five nodes through a relay that tries them in turn. The producer and the workers note each job in a file, outside Harbor.
+The relay notes which of Celery's jobs it has seen in a reply.
 """
 
 import contextlib
@@ -13,6 +15,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -24,14 +27,17 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 WORKERS = 4
+handed_out = set()
 
 
 def relay(ports):
     listener, turns = socket.create_server(("127.0.0.1", 0)), itertools.cycle(ports)
 
-    def pump(source, target):
+    def pump(source, target, has_replies):
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                if has_replies:
+                    handed_out.update(number.decode() for number in re.findall(rb"job-(\d+)\.", data))
                 target.sendall(data)
         for end in source, target:
             with contextlib.suppress(OSError):
@@ -43,7 +49,7 @@ def relay(ports):
             while node is None:
                 with contextlib.suppress(OSError):
                     node = socket.create_connection(("127.0.0.1", next(turns)))
-            for ends in (client, node), (node, client):
+            for ends in (client, node, False), (node, client, True):
                 ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 threading.Thread(target=pump, args=ends, daemon=True).start()
 
@@ -77,13 +83,16 @@ def main(stack, program, queue, seconds, *faults):
         ports = [int(node["resp"].split(":")[1]) for node in json.loads(harbor("status", "--json"))["nodes"]]
     app = ["node", HERE / "bullmq.js"] if queue == "bullmq" else [sys.executable, HERE / "celery_jobs.py"]
     app.append(str(relay(ports)))
-    workers, producer = [spawn(*app, "work") for _ in range(WORKERS)], spawn(*app, "produce")
+    # That transport looks for a dead worker's jobs once a minute.
+    transport, patience = (["celery_redis_plus.transport:Transport"], 150) if queue == "celery-plus" else ([], 45)
+    work = [*app, "work", *transport]
+    workers, producer = [spawn(*work) for _ in range(WORKERS)], spawn(*app, "produce", *transport)
 
     def noted(name):
         return (folder / name).read_text().split() if (folder / name).exists() else []
 
     def replace_the_dead():
-        workers[:] = [worker if worker.poll() is None else spawn(*app, "work") for worker in workers]
+        workers[:] = [worker if worker.poll() is None else spawn(*work) for worker in workers]
 
     end, kills = time.time() + float(seconds), 0
     for fault in itertools.takewhile(lambda _: time.time() < end, itertools.cycle(faults)):
@@ -98,7 +107,7 @@ def main(stack, program, queue, seconds, *faults):
         replace_the_dead()
     kill(producer)
     queued, left, last_change = {*noted("queued")}, None, time.time()
-    while left != set() and time.time() < last_change + 45:
+    while left != set() and time.time() < last_change + patience:
         time.sleep(1)
         if left != (left := queued - {*noted("done")}):
             last_change = time.time()
@@ -109,6 +118,8 @@ def main(stack, program, queue, seconds, *faults):
             time.sleep(4)
     again = len(noted("done")) - len({*noted("done")})
     print(f"{queue}: {len(queued)} jobs, {kills} faults, {len(left)} lost, {again} run again")
+    if left and queue != "bullmq":
+        print(f"{len(left & handed_out)} of those lost had been sent to a worker")
     return bool(left) or not queued
 
 
