@@ -66,6 +66,8 @@ pub struct Presence {
     pub(super) gone: Cancel,
     /// Ends the `WATCH` turn that it last used.
     turn: Mutex<Option<Cancel>>,
+    /// Withdraws the [convoy](super::convoy) that it last joined.
+    convoy: Mutex<Option<Cancel>>,
     pub(super) login: Mutex<Option<Login>>,
 }
 
@@ -96,6 +98,7 @@ impl Clients {
             proved_until: 0.into(),
             gone: Cancel::new(),
             turn: None.into(),
+            convoy: None.into(),
             login: None.into(),
         });
         self.by_session.lock().insert(id, presence.clone());
@@ -308,6 +311,10 @@ impl Presence {
         *self.turn.lock() = Some(turn);
     }
 
+    pub(super) fn use_convoy(&self, convoy: Cancel) {
+        *self.convoy.lock() = Some(convoy);
+    }
+
     /// Whatever writes must ask this first.
     pub(super) fn give_up_if_timed_out(&self) {
         if self.has_timed_out.load(SeqCst) {
@@ -321,8 +328,10 @@ impl Presence {
         }
     }
 
-    fn give_up(&self) {
+    pub(super) fn give_up(&self) {
         self.gone.cancel();
         self.turn.lock().take().inspect(Cancel::cancel);
+        let convoy = self.convoy.lock().take();
+        convoy.inspect(Cancel::cancel);
     }
 }
