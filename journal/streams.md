@@ -27,7 +27,7 @@ Only the last of each row was built.
 
 ## What it costs
 [The table below](#beside-redis) has the figures of the first build, with other builds paused. The aims were half of Redis's rate for one stream, and more than Redis for 16.
-**Both are missed:** it has 0.40 and 0.43 of it, and 0.48 and 0.64. The aim of a level cost up to 10 million entries is met.
+**That build missed both:** it had 0.40 and 0.43 of it, and 0.48 and 0.64. The aim of a level cost up to 10 million entries is met.
 We have no quiet run of a release build. At a load of 160, one with thin LTO had 0.46 and 0.43 through the Redis port, and 0.52 and 0.52 in Rust.
 
 Most of the gap is not the stream's. In turn on a busy machine, `INCR` had 10,100 a second on one key and 9,000 on 16, and `XADD` 6,600 and 7,800. The five nodes spent 155 to 167 µs on an `INCR`, and 216 to 229 on an `XADD`.
@@ -44,6 +44,31 @@ Redis clients use all nodes, and the libraries are four guests. `python/benchmar
 
 An entry costs the same at any length. One stream that is trimmed with each entry took 18, 20 and 17 to 19 thousand a second, when it was kept at 1,000, 100,000 and 10 million.
 Workers that take one entry at a time from a backlog are [several times slower](#backlogs) than producers.
+
+## Convoys
+**Plain `XADD`s of one node's clients to one stream share a transaction** (`crates/redis/src/session/convoy.rs`). Whoever comes while it waits for its turn joins it, so there is no timer, and a lone client waits no longer.
+
+The profile was flat again: half of it was the kernel's, mostly for waking threads. So we asked what fewer transactions would give. With the same 256 requests open, but 13 to a pipeline, one stream went from 8,000–9,300 a second to 18,600–22,700,
+and from 155–171 µs an entry to 54–68. `SET` on a million keys went from 106–119 µs to 46–53. The cost is the transaction's, and not the stream's or the socket's.
+
+Each row is five runs of 1.2 s, in turn with Redis and with the same build without the change. They are release builds without LTO, five nodes and 256 producers, **on a machine with a load of 45 to 110,** which slows Redis too.
+
+| Change | Load | One stream: times the rate | µs an entry | Of Redis's rate | 16 streams: times the rate | Of Redis's rate |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 45–56 | | 124–188 | 0.29–0.45 | | 0.30–0.59 |
+| [One proof for all who wait](../experiments/streams/shared-proofs.patch) | 45–56 | 0.82–1.01 | 133–185 | 0.27–0.46 | 0.40–1.12 | 0.22–0.43 |
+| Convoys, as first built | 45–56 | 1.26–1.81 | 91–120 | 0.44–0.66 | 0.64–1.59 | 0.33–0.61 |
+| None | 103–111 | | 139–154 | 0.48–0.62 | | 0.39–0.52 |
+| **Convoys** | 103–111 | 1.21–1.55 | 93–113 | 0.71–0.95 | 1.20–1.42 | 0.49–0.65 |
+
+- **Sharing proofs gained nothing,** though each write has one and we had expected a third. A lone hub already answers many with one count, and whoever waits for the next proof loses what the others save. Two at a time did no better.
+- **Sixteen streams stay below Redis.** A node then has three clients for each stream, and they seldom meet. Pipelines of 13 over all 16 streams, which is what a convoy across keys could be at best, had 0.8 to 1.1 of Redis's rate with a thirteenth of the sockets.
+  Each such transaction takes turns with all others, so a slow key would hold up its strangers. We did not build that.
+- **The first build took any write of one key.** But the feed shows what a transaction leaves, so it would lose one client's `SET` behind another's, or an entry that its neighbour trims. So only `XADD key *` joins.
+- If one client is gone, the whole convoy is withdrawn, and each of the others runs by itself. So it is after any failure but an outage.
+
+Three tests beside the code hold a convoy back, and then run it, withdraw it, or lose its outcome. `kills/appends.py` has 200 clients on one stream, a third of whom hang up after 0.7 s.
+Through 18 kills and pauses of the hub and of a minority, each of 465,516 acknowledged entries was there once, under its own id. The simulator's Redis clients send no `XADD`, so it does not run convoys.
 
 ## Backlogs
 The first build spilled every entry, and foresaw nothing. With 256 workers in Rust behind a backlog, one stream finished 985 jobs a second, where it took 22,000 entries: each delivery discovered its leaf, and lost its run.
@@ -81,9 +106,23 @@ It lists once beside the others first, and refuses if that takes 2 s. Otherwise 
 | Celery | The hub, and a minority | 3,402 | 24 | **5** | 33 |
 | Celery | Workers | 3,674 | 48 | **14** | 0 |
 | Celery on Redis | Workers | 3,907 | 47 | **14** | 0 |
+| Celery with `celery-redis-plus` 0.4.1 | Workers, the hub, and a minority | 3,435 | 31 | **0** | 8 |
 
-**So we missed the aim that Celery loses none, and no server can meet it.** It takes a job with `BRPOP`, and lists it as unacknowledged with a later command. The job is gone if the worker or its connection dies between the two.
+**With its own transport Celery loses jobs, and no server can prevent that.** It takes a job with `BRPOP`, and lists it as unacknowledged with a later command. The job is gone if the worker or its connection dies between the two.
 A further run, with the feed on, lost 3 of 2,999 in 21 faults of nodes. The feed had every acknowledged push, those three too, and the list ended empty. So they were popped, and not lost by Harbor.
+In later runs the relay noted which jobs it had seen in a reply. With workers killed, that was 6 of the 10 lost on Harbor, and 5 of the 8 lost on Redis. With nodes killed it was 5 of 6. The others' replies never reached the relay, as when a connection dies during the pop.
+
+No option of that transport closes the gap in Kombu 5.7. Celery's setting `broker_transport` takes another, though. That of `celery-redis-plus` keeps each job under a key of its own until it is acknowledged, and hands out again any that is overdue. It needs Python 3.13.
+
+## `CLIENT LIST`
+BullMQ finds its workers by their connections' names, and they may use any node.
+
+| Option | Verdict |
+|---|---|
+| Only the asking node's connections | `getWorkers` would give a wrong answer |
+| A key for each node, with its names | A write for each connection, and a dead node's workers would stay |
+| [The census](messages.md) of `PUBSUB`, as it is | Only nodes with subscribers answer it, and each gets all messages |
+| **The same census, with a list and a channel of its own** | Chosen. A node is in it while it has a named connection, so one with none pays nothing |
 
 ## How we know
 - Random commands, blocks and scripts get the same replies as from Redis 7.0.15, in both protocols, on streams of up to thousands of entries. We had written three things as later versions have them: one error's text, a check in `XSETID`, and a limit on `BLOCK`.
