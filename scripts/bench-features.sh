@@ -39,7 +39,7 @@ until [[ $(redis-cli -p "$port" info server 2>&1) == *process_id:$redis_pid$'\r'
     sleep 0.1
 done
 
-python3 python/benchmarks/feature_table.py "$built/examples/feature_times" "$work/cluster/cluster.toml" "redis://127.0.0.1:$port" "$@"
+python3 python/benchmarks/feature_table.py "$built/harbor" "$built/examples/feature_times" "$work/cluster/cluster.toml" "redis://127.0.0.1:$port" "$@"
 echo
 echo "Commit $(git describe --always --dirty), $profile build, $(python3 --version), Redis $(redis-server --version | grep -oP 'v=\K\S+')."
 echo "$(nproc) cores, data on $(findmnt -no FSTYPE -T "$work" | tail -1). Load average $load_before before and $(cut -d' ' -f1 /proc/loadavg) after. It took $SECONDS s."

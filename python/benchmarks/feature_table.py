@@ -1,9 +1,10 @@
 """Runs the clients of `scripts/bench-features.sh` in turn, and prints their times as a Markdown table.
 
-Usage: feature_table.py RUST_CLIENT CLUSTER_FILE REDIS_URL [GROUP...]
+Usage: feature_table.py HARBOR RUST_CLIENT CLUSTER_FILE REDIS_URL [GROUP...]
 """
 
 import itertools
+import os
 import re
 import subprocess
 import sys
@@ -12,7 +13,7 @@ from pathlib import Path
 
 SIZES = 100, 10_000
 # The likeliest to be cut short is last, so that what it leaves running slows no other group.
-GROUPS = "keys", "values", "waiting", "queue", "map", "hash", "set", "undeclared"
+GROUPS = "keys", "values", "waiting", "queue", "map", "hash", "set", "table", "stream", "feed", "undeclared"
 NOT_IN_THE_LIBRARY = "hash", "set"
 LIMIT_SECONDS = 15
 PEER = "Redis"
@@ -21,11 +22,16 @@ PEER = "Redis"
 Run = tuple[str, int]
 
 
-def main(rust: str, cluster_file: str, peer: str, *groups: str) -> None:
+def main(program: str, rust: str, cluster_file: str, peer: str, *groups: str) -> None:
     def address(kind: str) -> str:
         return str(re.findall(f'^{kind} = "(.*)"', Path(cluster_file).read_text(), re.MULTILINE)[-1])
 
+    def feed(order: str) -> None:
+        command = [program, "feed", order, "key:", "--dir", str(Path(cluster_file).parent)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     guest, harbor = f"harbor://{address('guest')}", f"redis://{address('resp')}"
+    os.environ["HARBOR_URL"] = guest
     clients = {
         "Rust": [rust, guest],
         "Python": [sys.executable, str(Path(__file__).with_name("feature_times.py")), guest],
@@ -37,6 +43,8 @@ def main(rust: str, cluster_file: str, peer: str, *groups: str) -> None:
     for group in groups or GROUPS:
         features: dict[str, dict[Run, float]] = defaultdict(dict)
         cut_short: set[Run] = set()
+        if group == "feed":
+            feed("--watch")
         for size, (name, command) in itertools.product(SIZES, clients.items()):
             if guest in command and group in NOT_IN_THE_LIBRARY:
                 continue
@@ -48,6 +56,8 @@ def main(rust: str, cluster_file: str, peer: str, *groups: str) -> None:
                 cut_short.add((name, size))
             for feature, seconds in (line.split("\t") for line in said.decode().splitlines()):
                 features[feature][name, size] = float(seconds)
+        if group == "feed":
+            feed("--unwatch")
         for feature, times in (features or {group: {}}).items():
             print(f"| {feature} | {' | '.join(cells([*clients], times, cut_short))} |", flush=True)
 

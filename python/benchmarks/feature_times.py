@@ -8,12 +8,15 @@ import secrets
 import statistics
 import sys
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from time import perf_counter, sleep
 
-from harbor import Harbor, Map, Object, Queue, Tx
+from harbor import Harbor, Index, Map, Object, Queue, Stream, Table, Tx
 
 BATCH = 100
+PER_OWNER = 10
 SETTLE_SECONDS = 0.05
 BUDGET_SECONDS = 0.25
 
@@ -236,6 +239,86 @@ def ordered_map(node: Harbor, n: int) -> None:
     time("Map: add, then remove", turn, lambda round: round)
 
 
+@dataclass
+class Order:
+    owner: int
+    due: int
+    cents: int
+
+
+def table(node: Harbor, n: int) -> None:
+    def orders(number: int) -> Table[int, Order]:
+        return Table(
+            f"key:{number}", int, Order, indexes=[Index("by owner", ["owner"]), Index("by due", ["due"])]
+        )
+
+    def order(key: int) -> Order:
+        return Order(key // PER_OWNER, key * 7919 % 10_007, key)
+
+    def rows(first: int, count: int) -> list[tuple[int, Order]]:
+        return [(key, order(key)) for key in range(first, first + count)]
+
+    keys, table, owners = [at * 7919 % n for at in range(n)], orders(0), n // PER_OWNER
+
+    def fill(round: int) -> float:
+        new = orders(round)
+        node.build_indexes(new)
+        began = perf_counter()
+        load(node, keys, lambda tx, batch: new.extend(tx, [(key, order(key)) for key in batch]))
+        return perf_counter() - began
+
+    def turn(round: int) -> int:
+        node.atomically(lambda tx: table.insert(tx, n + round, order(n + round)))
+        return node.atomically(lambda tx: table.remove_all(tx, [n + round]))
+
+    repeat("Table: load n", fill)
+    time("Table: read all n", lambda _: node.atomically(table.range().rows), lambda _: rows(0, n))
+    time(
+        "Table: read 10 by an index",
+        lambda round: node.atomically(table.by("by owner").equal(round % owners).rows),
+        lambda round: rows(round % owners * PER_OWNER, PER_OWNER),
+    )
+    time(
+        "Table: read one",
+        lambda round: node.atomically(lambda tx: table.get(tx, round % n)),
+        lambda round: order(round % n),
+    )
+    time("Table: add, then remove", turn, lambda _: 1)
+
+
+def stream(node: Harbor, n: int) -> None:
+    items, stream = [*range(n)], Stream("key:0", int)
+    group = stream.group("workers")
+
+    def turn(round: int) -> tuple[int, int]:
+        node.atomically(lambda tx: stream.add(tx, n + round))
+        [(id, item)] = node.atomically(lambda tx: group.read(tx, "worker"))
+        return item, node.atomically(lambda tx: group.acknowledge(tx, [id]))
+
+    time("Stream: load n", lambda round: load(node, items, Stream(f"key:{round}", int).extend))
+    time("Stream: read all n", lambda _: [item for _, item in node.atomically(stream.range)], lambda _: items)
+    time("Stream: add, deliver, acknowledge", turn, lambda round: (round, 1))
+
+
+def feed(node: Harbor, n: int) -> None:
+    all, start = objects(n), node.feed_position()
+    for first in range(0, n, BATCH):
+        batch = all[first : first + BATCH]
+        node.atomically(partial(write_keys, keys=batch, plus=first), writes=batch)
+
+    def read(_: int) -> int:
+        commits = islice(node.changes("key:", int, after=start), n // BATCH)
+        return sum(change.value for commit in commits for change in commit.changes)
+
+    def change(round: int) -> int:
+        node.atomically(lambda tx: tx.set(all[round % n], n + round), writes=[all[round % n]])
+        return commits.next().changes[0].value
+
+    time("Feed: read n changes", read, lambda _: sum(range(n)))
+    commits = node.changes("key:", int, after=node.feed_position())
+    time("Feed: write, then read the change", change, lambda round: n + round)
+
+
 GROUPS = {
     "keys": keys,
     "values": values,
@@ -243,6 +326,9 @@ GROUPS = {
     "waiting": waiting,
     "queue": queue,
     "map": ordered_map,
+    "table": table,
+    "stream": stream,
+    "feed": feed,
 }
 
 if __name__ == "__main__":

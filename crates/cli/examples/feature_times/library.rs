@@ -1,8 +1,9 @@
 //! The features through the Rust library, as a guest.
 
+use crate::orders::{PER_OWNER, order, orders, rows, rows_of};
 use crate::timing::{BATCH, SETTLE, key, repeat, scattered, text, time};
-use anyhow::Result;
-use harbor::{Entry, Harbor, Map, Object, Procedure, Queue, Tx};
+use anyhow::{Context, Result};
+use harbor::{Entry, Harbor, Map, Object, Procedure, Queue, Stream, Tx};
 use std::time::{Duration, Instant};
 
 pub fn run(url: &str, group: &str, n: u64) -> Result<()> {
@@ -14,6 +15,9 @@ pub fn run(url: &str, group: &str, n: u64) -> Result<()> {
         "waiting" => waiting(&harbor, n / 100),
         "queue" => queue(&harbor, n),
         "map" => map(&harbor, n),
+        "table" => table(&harbor, n),
+        "stream" => stream(&harbor, n),
+        "feed" => feed(&harbor, n),
         _ => anyhow::bail!("the library has no group {group}"),
     }
 }
@@ -230,4 +234,74 @@ fn map(harbor: &Harbor, n: u64) -> Result<()> {
         on(harbor, &map, move |map, tx| map.remove(tx, &odd))
     };
     time("Map: add, then remove", turn, Some)
+}
+
+fn table(harbor: &Harbor, n: u64) -> Result<()> {
+    let (keys, table, owners) = (scattered(n), orders(&key(0)), n / PER_OWNER);
+    repeat("Table: load n", |round| {
+        let table = orders(&key(round));
+        harbor.build_indexes(&table)?;
+        let began = Instant::now();
+        for batch in keys.chunks(BATCH).map(|batch| rows(batch.iter().copied())) {
+            on(harbor, &table, move |table, tx| table.extend(tx, &batch))?;
+        }
+        Ok(began.elapsed())
+    })?;
+    let all = |_| on(harbor, &table, |table, tx| table.range(..).rows(tx));
+    time("Table: read all n", all, |_| rows(0..n))?;
+    let owned =
+        |round| on(harbor, &table, move |table, tx| table.by("by owner").equal(round % owners).rows(tx));
+    time("Table: read 10 by an index", owned, |round| rows_of(round % owners))?;
+    let get = |round| on(harbor, &table, move |table, tx| table.get(tx, &(round % n)));
+    time("Table: read one", get, |round| Some(order(round % n)))?;
+    let turn = |round| {
+        on(harbor, &table, move |table, tx| table.insert(tx, &(n + round), &order(n + round)))?;
+        on(harbor, &table, move |table, tx| table.remove_all(tx, [n + round]))
+    };
+    time("Table: add, then remove", turn, |_| 1)
+}
+
+fn stream(harbor: &Harbor, n: u64) -> Result<()> {
+    let (items, stream) = (Vec::from_iter(0..n), Stream::<u64>::new(key(0)));
+    let load = |round| {
+        let stream = Stream::<u64>::new(key(round));
+        items
+            .chunks(BATCH)
+            .map(Vec::from)
+            .try_for_each(|batch| on(harbor, &stream, move |stream, tx| stream.extend(tx, &batch).map(drop)))
+    };
+    time("Stream: load n", load, drop)?;
+    let all = |_| {
+        let entries = on(harbor, &stream, |stream, tx| stream.range(tx, .., usize::MAX));
+        entries.map(|entries| Vec::from_iter(entries.into_iter().map(|(_, item)| item)))
+    };
+    time("Stream: read all n", all, |_| items.clone())?;
+    let group = stream.group("workers");
+    let turn = |round| {
+        on(harbor, &stream, move |stream, tx| stream.add(tx, &(n + round)))?;
+        let (id, item) = on(harbor, &group, |group, tx| group.read(tx, "worker", 1))?[0];
+        on(harbor, &group, move |group, tx| group.acknowledge(tx, [id])).map(|count| (item, count))
+    };
+    time("Stream: add, deliver, acknowledge", turn, |round| (round, 1))
+}
+
+fn feed(harbor: &Harbor, n: u64) -> Result<()> {
+    let start = harbor.feed_position()?;
+    for first in (0..n).step_by(BATCH) {
+        let batch = first..first + BATCH as u64;
+        let transaction = harbor.transaction().writes(batch.clone().map(key));
+        transaction.run(move |tx| batch.clone().try_for_each(|at| tx.set(&object(at), &at)))?;
+    }
+    let all = |_| {
+        let commits = harbor.changes("key:", start).take(n as usize / BATCH);
+        commits.map(|commit| Ok(commit?.changes.len() as u64)).sum::<Result<u64>>()
+    };
+    time("Feed: read n changes", all, |_| n)?;
+    let mut commits = harbor.changes("key:", harbor.feed_position()?);
+    let change = |round| {
+        let at = round % n;
+        harbor.transaction().writes([key(at)]).run(move |tx| tx.set(&object(at), &(n + round)))?;
+        anyhow::Ok(commits.next().context("the feed has ended")??.changes[0].key().map(Vec::from))
+    };
+    time("Feed: write, then read the change", change, |round| Some(key(round % n).into()))
 }

@@ -2,8 +2,12 @@
 //!
 //! A `harbor://` URL goes through the library, and a `redis://` one through that protocol. It prints a feature and its
 //! median seconds on each line, and panics at a wrong answer. `python/benchmarks/feature_times.py` is its twin.
+//!
+//! Only the library makes tables, so the protocol's group `table` needs a guest's URL in `HARBOR_URL`. The group `feed`
+//! needs the prefix `key:` watched.
 
 mod library;
+mod orders;
 mod protocol;
 mod timing;
 

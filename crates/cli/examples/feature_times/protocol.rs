@@ -1,5 +1,6 @@
 //! The features through the Redis protocol. Harbor and Redis get the same commands, but for those that only one has.
 
+use crate::orders::{Order, PER_OWNER, order, orders, rows, rows_of};
 use crate::timing::{BATCH, SETTLE, key, repeat, scattered, text, time};
 use anyhow::Result;
 use redis::{Client, Commands, Connection, cmd};
@@ -18,6 +19,11 @@ pub fn run(url: &str, group: &str, n: u64) -> Result<()> {
         "map" => sorted_set(server, n),
         "hash" => hash(server, n),
         "set" => set(server, n),
+        "table" if knows(server, "TABLE.GET") => table(server, n),
+        "table" => table_by_hand(server, n),
+        "stream" => stream(server, n),
+        "feed" if knows(server, "CHANGES") => feed(server, n),
+        "feed" => Ok(()),
         _ => anyhow::bail!("the protocol has no group {group}"),
     }
 }
@@ -195,4 +201,157 @@ fn set(server: &mut Connection, n: u64) -> Result<()> {
     time("Set: read all n", |_| server.smembers(key(0)), |_| (0..n).collect::<HashSet<_>>())?;
     let turn = |round| server.sadd(key(0), n + round).and_then(|()| server.srem(key(0), n + round));
     time("Set: add, then remove", turn, |_| 1)
+}
+
+fn json(key: u64) -> String {
+    serde_json::to_string(&order(key)).expect("it has only numbers")
+}
+
+fn parsed(rows: Vec<(u64, String)>) -> Result<Vec<(u64, Order)>> {
+    rows.into_iter().map(|(key, row)| Ok((key, serde_json::from_str(&row)?))).collect()
+}
+
+fn table(server: &mut Connection, n: u64) -> Result<()> {
+    let (keys, owners) = (scattered(n), n / PER_OWNER);
+    let guest = harbor::Harbor::connect(&std::env::var("HARBOR_URL")?)?;
+    repeat("Table: load n", |round| {
+        guest.build_indexes(&orders(&key(round)))?;
+        let began = Instant::now();
+        for batch in keys.chunks(BATCH) {
+            let mut block = redis::pipe();
+            batch.iter().for_each(|&at| _ = block.cmd("TABLE.SET").arg((key(round), at, json(at))));
+            block.atomic().exec(server)?;
+        }
+        Ok(began.elapsed())
+    })?;
+    time("Table: read all n", |_| parsed(cmd("TABLE.RANGE").arg(key(0)).query(server)?), |_| rows(0..n))?;
+    let owned = |round| {
+        parsed(cmd("TABLE.RANGE").arg((key(0), "BY", "by owner", "EQUAL", round % owners)).query(server)?)
+    };
+    time("Table: read 10 by an index", owned, |round| rows_of(round % owners))?;
+    let get = |round| {
+        let row: String = cmd("TABLE.GET").arg((key(0), round % n)).query(server)?;
+        anyhow::Ok(serde_json::from_str(&row)?)
+    };
+    time("Table: read one", get, |round| order(round % n))?;
+    let turn = |round| {
+        cmd("TABLE.SET").arg((key(0), n + round, json(n + round))).exec(server)?;
+        cmd("TABLE.DEL").arg((key(0), n + round)).query(server)
+    };
+    time("Table: add, then remove", turn, |_| 1)
+}
+
+/// For Redis: a hash of rows, and a sorted set for the keys and for each index.
+fn table_by_hand(server: &mut Connection, n: u64) -> Result<()> {
+    let (keys, owners) = (scattered(n), n / PER_OWNER);
+    let scores = |at| [("id", at), ("owner", order(at).owner), ("due", order(at).due)];
+    let add = |server: &mut Connection, table: u64, batch: &[u64]| {
+        let mut block = redis::pipe();
+        block.atomic().hset_multiple(key(table), &Vec::from_iter(batch.iter().map(|&at| (at, json(at)))));
+        for (nth, (index, _)) in scores(0).into_iter().enumerate() {
+            let entries = Vec::from_iter(batch.iter().map(|&at| (scores(at)[nth].1, at)));
+            block.zadd_multiple(format!("{index}:{table}"), &entries);
+        }
+        block.exec(server)
+    };
+    time("Table: load n", |round| keys.chunks(BATCH).try_for_each(|batch| add(server, round, batch)), drop)?;
+    let query = "local rows = {}
+        for _, key in ipairs(redis.call('ZRANGEBYSCORE', KEYS[2], ARGV[1], ARGV[2])) do
+            table.insert(rows, key) table.insert(rows, redis.call('HGET', KEYS[1], key))
+        end
+        return rows";
+    let query: String = cmd("SCRIPT").arg(("LOAD", query)).query(server)?;
+    let mut select = |index: &str, least: u64, most: u64| {
+        parsed(cmd("EVALSHA").arg((&query, 2, key(0), index, least, most)).query(server)?)
+    };
+    time("Table: read all n", |_| select("id:0", 0, n), |_| rows(0..n))?;
+    // Members of one score sort as text, which is by number here: an owner's keys are equally long.
+    let owned = |round| select("owner:0", round % owners, round % owners);
+    time("Table: read 10 by an index", owned, |round| rows_of(round % owners))?;
+    let get = |round| anyhow::Ok(serde_json::from_str(&server.hget::<_, _, String>(key(0), round % n)?)?);
+    time("Table: read one", get, |round| order(round % n))?;
+    let turn = |round| {
+        add(server, 0, &[n + round])?;
+        let mut block = redis::pipe();
+        block.atomic().hdel(key(0), n + round);
+        scores(0).into_iter().for_each(|(index, _)| _ = block.zrem(format!("{index}:0"), n + round));
+        block.query(server)
+    };
+    time("Table: add, then remove", turn, |_| [1; 4])
+}
+
+/// Each has its id, and one field with its value.
+type StreamEntries = Vec<(String, (String, u64))>;
+
+fn stream_entries(entries: Vec<redis::Value>) -> Result<StreamEntries> {
+    Ok(entries.iter().map(redis::from_redis_value).collect::<Result<_, _>>()?)
+}
+
+fn stream(server: &mut Connection, n: u64) -> Result<()> {
+    let items = Vec::from_iter(0..n);
+    let load = |round| {
+        items.chunks(BATCH).try_for_each(|batch| {
+            let mut pipeline = redis::pipe();
+            batch.iter().for_each(|item| _ = pipeline.cmd("XADD").arg((key(round), "*", "item", item)));
+            pipeline.exec(server)
+        })
+    };
+    time("Stream: load n", load, drop)?;
+    let all = |_| {
+        let entries = stream_entries(cmd("XRANGE").arg((key(0), "-", "+")).query(server)?)?;
+        anyhow::Ok(Vec::from_iter(entries.into_iter().map(|(_, (_, item))| item)))
+    };
+    time("Stream: read all n", all, |_| items.clone())?;
+    cmd("XGROUP").arg(("CREATE", key(0), "workers", 0)).exec(server)?;
+    let turn = |round| {
+        cmd("XADD").arg((key(0), "*", "item", n + round)).exec(server)?;
+        let words = ("GROUP", "workers", "worker", "COUNT", 1, "STREAMS", key(0), ">");
+        let ((_, entries),): ((String, _),) = cmd("XREADGROUP").arg(words).query(server)?;
+        let (id, (_, item)) = stream_entries(entries)?.remove(0);
+        anyhow::Ok((item, cmd("XACK").arg((key(0), "workers", id)).query(server)?))
+    };
+    time("Stream: add, deliver, acknowledge", turn, |round| (round, 1))
+}
+
+/// The keys that the next commits have changed, and the position after those.
+fn changes(server: &mut Connection, after: &str) -> Result<(Vec<String>, String)> {
+    #[derive(serde::Deserialize)]
+    struct Commit {
+        changes: Vec<Change>,
+    }
+    #[derive(serde::Deserialize)]
+    struct Change {
+        key: String,
+    }
+    let (position, lines): (String, Vec<String>) = cmd("CHANGES").arg(("key:", after)).query(server)?;
+    let mut keys = Vec::new();
+    for line in lines {
+        keys.extend(serde_json::from_str::<Commit>(&line)?.changes.into_iter().map(|change| change.key));
+    }
+    Ok((keys, position))
+}
+
+fn feed(server: &mut Connection, n: u64) -> Result<()> {
+    let (_, start) = changes(server, "$")?;
+    for batch in Vec::from_iter((0..n).map(|at| (key(at), at))).chunks(BATCH) {
+        cmd("MSET").arg(batch).exec(server)?;
+    }
+    let mut position = start.clone();
+    let all = |_| {
+        let (mut count, mut keys);
+        (count, position) = (0, start.clone());
+        while count < n {
+            (keys, position) = changes(server, &position)?;
+            count += keys.len() as u64;
+        }
+        anyhow::Ok(count)
+    };
+    time("Feed: read n changes", all, |_| n)?;
+    let change = |round| {
+        () = server.set(key(round % n), n + round)?;
+        let keys;
+        (keys, position) = changes(server, &position)?;
+        anyhow::Ok(keys)
+    };
+    time("Feed: write, then read the change", change, |round| vec![key(round % n)])
 }
