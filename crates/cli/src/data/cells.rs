@@ -59,35 +59,41 @@ fn json(word: &str) -> Option<Value> {
     serde_json::from_str(word).ok().filter(|_| check_integers(word.as_bytes()).is_ok())
 }
 
-/// `None` for one such as 1,234, whose mark may part either thousands or decimals.
+/// Whether it is a number such as 1,234 or 1.234, whose mark may part either thousands or decimals.
+pub fn may_have_thousands(word: &str) -> bool {
+    let are_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+    word.trim_start_matches(['-', '+']).split_once([',', '.']).is_some_and(|(whole, rest)| {
+        let is_group = (1..=3).contains(&whole.len()) && !whole.starts_with('0');
+        is_group && rest.len() == 3 && are_digits(whole) && are_digits(rest)
+    })
+}
+
+fn with_point(word: &str, has_decimal_comma: bool) -> String {
+    if has_decimal_comma { word.replace(',', ".") } else { word.into() }
+}
+
 fn number(word: &str, has_decimal_comma: bool) -> Option<f64> {
-    let may_be_thousands = |mark| {
-        let whole = word.trim_start_matches('-').split_once(mark).filter(|(_, rest)| rest.len() == 3);
-        whole.is_some_and(|(whole, _)| whole.len() <= 3 && !whole.starts_with('0'))
-    };
-    if has_decimal_comma && (may_be_thousands(',') || may_be_thousands('.')) {
-        return None;
-    }
-    let word = if has_decimal_comma { word.replace(',', ".") } else { word.into() };
-    word.parse().ok().filter(|it: &f64| it.is_finite())
+    with_point(word, has_decimal_comma).parse().ok().filter(|it: &f64| it.is_finite())
 }
 
 /// The type of a column that no program has given one. It is text unless all its cells are plainly something else.
-pub fn infer<'a>(cells: impl Iterator<Item = &'a str> + Clone) -> ValueType {
+pub fn infer<'a>(cells: impl Iterator<Item = &'a str> + Clone, has_decimal_comma: bool) -> ValueType {
     let filled = cells.clone().filter(|cell| !cell.is_empty());
-    // "007" and "+47" are text, and so is what a float would round.
+    // "007", "+47" and "1E5" are text, and so is what a float would round. A spreadsheet writes "1.5E+05".
     let is_number = |cell: &str| {
-        cell.len() <= 15 && !cell.contains(['e', 'E']) && cell.parse::<serde_json::Number>().is_ok()
+        let is_code = cell.contains(['e', 'E']) && !cell.contains('.');
+        cell.len() <= 15
+            && !is_code
+            && cell.parse::<serde_json::Number>().is_ok_and(|it| it.as_f64().is_some())
     };
     let is_exact = |cell: &str| cell.parse::<serde_json::Number>().is_ok_and(|it| it.to_string() == cell);
+    let is_float = |cell: &str| is_number(cell) || cell.contains('.') && is_exact(cell);
     let of = match () {
         () if filled.clone().next().is_none() => return ValueType::Text,
         () if filled.clone().all(|cell| cell.parse::<i64>().is_ok() && is_exact(cell)) => {
             ValueType::Integer { min: None, max: None }
         }
-        () if filled.clone().all(|cell| is_number(cell) || cell.contains('.') && is_exact(cell)) => {
-            ValueType::Float
-        }
+        () if filled.clone().all(|cell| is_float(&with_point(cell, has_decimal_comma))) => ValueType::Float,
         () if filled.clone().all(|cell| ["true", "false"].contains(&&cell.to_lowercase()[..])) => {
             ValueType::Bool
         }

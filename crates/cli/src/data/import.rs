@@ -149,6 +149,10 @@ impl<'a> Checking<'a> {
     }
 
     fn add_json_lines(&mut self, text: &str) -> Result<()> {
+        ensure!(
+            !text.trim_start().starts_with('['),
+            "it is a JSON list. Give one object on each line, as `jq -c '.[]'` writes them"
+        );
         if !self.args.key.is_empty() {
             self.define(1)?;
         }

@@ -182,7 +182,10 @@ impl Sheet {
             keys.extend(usual.or(named().find(|it| is_no_field(it.1)).or(named().next()).map(|it| it.0)));
         }
         let typed = |at: usize, of: &ValueType| match is_open(of) {
-            true => cells::infer(self.rows.iter().filter_map(|(_, row)| row.as_ref().ok()?.get(at))),
+            true => cells::infer(
+                self.rows.iter().filter_map(|(_, row)| row.as_ref().ok()?.get(at)),
+                self.has_decimal_comma,
+            ),
             false => of.clone(),
         };
         let key_type = |nth: usize| match &types.keys {
@@ -251,6 +254,16 @@ impl Sheet {
                 FileLine { expires: line.expires, ..columns.cells_as_line(row) }
             });
         }
+        if let Some(at) = columns
+            .with_floats()
+            .find(|&at| self.has_decimal_comma && cells::may_have_thousands(row[at].trim()))
+        {
+            let (cell, name) = (row[at].trim(), &self.header[at]);
+            let (whole, decimal) = (cell.replace([',', '.'], ""), cell.replace('.', ","));
+            return Err(format!(
+                "{cell:?}, in the column {name:?}, can be read in two ways. Write {whole} or {decimal}0"
+            ));
+        }
         match columns.keys.iter().find(|(at, _)| row[*at].is_empty()) {
             Some((at, _)) => Err(format!("its key, in the column {:?}, is empty", self.header[*at])),
             None => Ok(columns.cells_as_line(row)),
@@ -267,6 +280,14 @@ impl Columns {
             keys: if keys.len() == 1 { keys.remove(0) } else { ValueType::Tuple(keys) },
             rows: if self.is_record { ValueType::Record(fields) } else { fields.remove(0).of },
         }
+    }
+
+    /// The columns whose cells may be read as floats.
+    fn with_floats(&self) -> impl Iterator<Item = usize> {
+        let fields = self.fields.iter().map(|(at, field)| (at, &field.of));
+        let all = self.keys.iter().map(|(at, of)| (at, of)).chain(fields);
+        let is_float = |of: &&ValueType| matches!(of, ValueType::F32 | ValueType::Float);
+        all.filter(move |(_, of)| of.alternatives().iter().any(is_float)).map(|(at, _)| *at)
     }
 
     /// With no key if that is empty, as an import refuses it then.

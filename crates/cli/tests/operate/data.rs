@@ -233,3 +233,23 @@ fn a_file_as_a_spreadsheet_saves_it_reads_like_a_clean_one() {
         assert_eq!(cluster.run(&format!("get {place}")).trim(), r#"{"code":"12","crew":null}"#);
     }
 }
+
+#[test]
+fn bug_2430_a_column_with_no_type_has_the_numbers_of_its_file_and_none_that_is_in_doubt() {
+    let cluster = Cluster::up("--nodes 1");
+    let import = |contents: &str| format!("import {} --overwrite", file(&cluster, "in.csv", contents));
+    for (contents, stored) in [
+        ("id;tonnes\na;2,5\nb;12\n", r#"{"tonnes":2.5}"#),
+        ("id;tonnes\na;1,4000\n", r#"{"tonnes":1.4}"#),
+        ("id,tonnes\na,1.2505E+03\nb,0.25\n", r#"{"tonnes":1250.5}"#),
+        ("id,tonnes\na,1.400\n", r#"{"tonnes":1.4}"#),
+        ("id,code\na,1E5\n", r#"{"code":"1E5"}"#),
+    ] {
+        cluster.run(&import(contents));
+        assert_eq!(cluster.run("get a").trim(), stored);
+    }
+    for cell in ["1.400", "1,400"] {
+        cluster.refuses(&import(&format!("id;tonnes\na;12\nb;{cell}\n")), "Write 1400 or 1,4000");
+    }
+    cluster.refuses(&format!("import {} --key id", file(&cluster, "in", "[\n{\"id\": 1}\n]")), "a JSON list");
+}
