@@ -2,7 +2,7 @@
 
 use corosensei::stack::{self, DefaultStack, StackPointer};
 use rustix::mm::{Advice, madvise};
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -11,6 +11,11 @@ const BYTES: usize = 4 << 20;
 const MOST_MAPPINGS: usize = 48_000;
 
 static MAPPINGS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// For [`with_room`]: as many as its calls have been nested.
+    static SPARES: RefCell<Vec<Stack>> = const { RefCell::new(Vec::new()) };
+}
 
 pub struct Stack {
     memory: DefaultStack,
@@ -57,13 +62,13 @@ impl Stack {
 
 /// Runs `work` on a stack as large as a run's, which the reading of a value counts on. A caller's own may be small.
 pub(crate) fn with_room<T>(work: impl FnOnce() -> T) -> T {
-    thread_local!(static SPARE: Cell<Option<Stack>> = const { Cell::new(None) });
+    let spare = SPARES.try_with(|spares| spares.borrow_mut().pop()).ok().flatten();
     // A result that has committed must be read even if no stack is to be had.
-    let Some(mut stack) = SPARE.try_with(Cell::take).ok().flatten().or_else(|| Stack::new().ok()) else {
+    let Some(mut stack) = spare.or_else(|| Stack::new().ok()) else {
         return work();
     };
     let result = corosensei::on_stack(&mut stack, work);
-    _ = SPARE.try_with(|spare| spare.set(Some(stack)));
+    _ = SPARES.try_with(|spares| spares.borrow_mut().push(stack));
     result
 }
 
@@ -78,5 +83,13 @@ unsafe impl stack::Stack for Stack {
 
     fn limit(&self) -> StackPointer {
         self.memory.limit()
+    }
+}
+
+#[test]
+fn nested_work_keeps_its_stacks_for_the_next() {
+    for _ in 0..3 {
+        with_room(|| with_room(|| ()));
+        assert_eq!(SPARES.with_borrow(Vec::len), 2);
     }
 }
