@@ -389,3 +389,26 @@ fn a_queue_can_be_emptied_under_a_key_too_long_to_hold_its_last_item() {
         assert_eq!(node.atomically(move |tx| queue.pop_front(tx)).unwrap().map(|item| item.len()), bytes);
     }
 }
+
+/// One whose leaf had split came back without a tally, and lost its run while it fetched that.
+#[test]
+fn writers_of_a_rising_key_are_seldom_run_again() {
+    let (cluster, map) = (Cluster::start(3, |_, _| {}), Map::<u64, u64>::new("log"));
+    let handles = [(); 3].map(|()| Map::<u64, u64>::new("log"));
+    let filled = map.clone();
+    cluster.nodes[0].atomically(move |tx| filled.extend(tx, (0..5000).map(|key| (key, key)))).unwrap();
+    let (mut open, mut retries) = (std::collections::VecDeque::new(), 0);
+    for key in 5000..11_000 + 192 {
+        if key < 11_000 {
+            let (node, map) = (&cluster.nodes[key as usize % 3], handles[key as usize % 3].clone());
+            open.push_back(node.transaction().run_async(move |tx| map.insert(tx, &key, &key)));
+        }
+        if key >= 5000 + 192 {
+            let (is_new, trace) = open.pop_front().unwrap().wait_traced();
+            assert!(is_new.unwrap());
+            retries += usize::from(trace.retries);
+        }
+    }
+    assert!(retries < 300, "{retries} retries of 6,000 inserts");
+    assert_eq!(cluster.nodes[1].atomically(move |tx| map.len(tx)).unwrap(), 11_000);
+}
