@@ -15,7 +15,6 @@ use harbor_core::client::Mode;
 use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Rows by key, with [indexes](Index) that the table keeps itself. See [the module](super) for what it costs.
 ///
@@ -51,8 +50,6 @@ pub struct Table<K, R> {
 pub(crate) struct TableHandle {
     pub(super) handle: CollectionHandle,
     declared: Arc<Declared>,
-    /// Whether the last write of rows that had not been read changed an index. If so, the next asks for its leaves at once.
-    blind_writes_use_tree: Arc<AtomicBool>,
 }
 
 impl<K: OrderedKey, R: Element> Table<K, R> {
@@ -61,7 +58,7 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
         let handle = CollectionHandle::new(key.as_ref(), Kind::Table);
         let describe = || TableTypes { keys: K::key_type(), rows: R::value_type() };
         let declared = Arc::new(Declared { describe: Some(describe), ..Declared::default() });
-        let untyped = TableHandle { handle, declared, blind_writes_use_tree: Arc::new(true.into()) };
+        let untyped = TableHandle { handle, declared };
         Table { untyped, upgrades: Upgrades::NONE, of: PhantomData }
     }
 
@@ -241,14 +238,14 @@ impl TableHandle {
         if let Some(table) = RawTable::remembered(&self.handle.key, &self.handle.hints, &self.declared) {
             wanted = table.foresee_rows(rows.keys(), Mode::Write);
             is_blind = wanted.iter().any(|&(row, _)| !tx.has_part_at_hand(row));
-            if is_blind && self.blind_writes_use_tree.load(Relaxed) {
+            if is_blind {
                 wanted.extend(table.foresee_new(rows));
             }
         }
         let mut table = self.open(tx, |_| wanted)?;
         let written = table.write(tx, rows)?;
-        if is_blind && self.blind_writes_use_tree.load(Relaxed) != written.used_tree {
-            self.blind_writes_use_tree.store(written.used_tree, Relaxed);
+        if is_blind {
+            table.learn_blind_write(&written);
         }
         self.handle.save(tx, table.root()).map(|()| written)
     }

@@ -8,14 +8,16 @@ use crate::encoding::typed::to_cbor;
 use crate::encoding::value_type::{Trust, ValueType};
 use crate::error::{Error, Result};
 use crate::tree::table::{Declared, RawTable, Selection, refusal};
-use crate::tree::{Changes, Direction, Parts, Root};
+use crate::tree::{Changes, Direction, Hints, PartId, Parts, Root};
 use ciborium::Value;
 use harbor_core::client::Mode;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 static NOTHING_DECLARED: LazyLock<Declared> = LazyLock::new(Declared::default);
 const NO_KEY: &str = "a key is a string, an integer or a boolean, or a list of those";
+/// A larger row is not read twice for the sake of a trip.
+const MOST_FORESEEN_BYTES: usize = 8 << 10;
 const NO_ROW: &str = "a row cannot be read";
 
 /// A table whose keys, rows and values are given and returned as the text of JSON.
@@ -44,6 +46,29 @@ impl<'a> JsonTable<'a> {
         RawTable::open(name, root, &NOTHING_DECLARED).map(|table| JsonTable { name, table })
     }
 
+    /// As it was last seen. This is only for guessing what a command will need.
+    pub fn remembered(name: &'a [u8], hints: &Arc<Hints>) -> Option<JsonTable<'a>> {
+        RawTable::remembered(name, hints, &NOTHING_DECLARED).map(|table| JsonTable { name, table })
+    }
+
+    /// The parts that are likely to be needed for this key, and for storing `row` under it.
+    pub fn foresee(&self, key: &[u8], row: Option<&[u8]>, mode: Mode) -> Vec<(PartId, Mode)> {
+        let is_short = |json: &&[u8]| json.len() <= MOST_FORESEEN_BYTES;
+        let Some(key) = Some(key).filter(is_short).and_then(|key| self.key(key).ok()) else {
+            return Vec::new();
+        };
+        let mut wanted = self.table.foresee_rows([&key], mode);
+        if let Some(row) = row.filter(is_short).and_then(|row| self.stored_row(row, None).ok()) {
+            wanted.extend(self.table.foresee_new(&Changes::from([(key, Some(row))])));
+        }
+        wanted
+    }
+
+    /// The first leaves that a query is likely to read.
+    pub fn foresee_query(&self, query: &JsonQuery) -> Vec<(PartId, Mode)> {
+        self.selection(query).map(|it| self.table.foresee_selection(&it)).unwrap_or_default()
+    }
+
     /// To be stored after a change.
     pub fn root(&self) -> &Root {
         self.table.root()
@@ -65,10 +90,10 @@ impl<'a> JsonTable<'a> {
         if old.is_none() {
             self.key_as(&self.table.types().keys, key, Trust::Stored)?;
         }
-        let row =
-            parse(row).and_then(|row| item_of(&self.table.types().rows, &row, old.as_ref(), Trust::Stored));
-        let row = row.map_err(|problem| self.refusal(problem))?;
-        Ok(self.table.write(parts, &Changes::from([(stored_key, Some(row.to_stored()))]))?.added > 0)
+        let row = self.stored_row(row, old.as_ref())?;
+        let written = self.table.write(parts, &Changes::from([(stored_key, Some(row))]))?;
+        self.table.learn_blind_write(&written);
+        Ok(written.added > 0)
     }
 
     /// Returns whether there was such a row.
@@ -78,6 +103,15 @@ impl<'a> JsonTable<'a> {
 
     /// Keys with their rows.
     pub fn select(&self, parts: &mut dyn Parts, query: &JsonQuery) -> Result<Vec<(String, String)>> {
+        let keys = self.table.select(parts, &self.selection(query)?)?;
+        let pairs = std::iter::zip(&keys, self.table.get(parts, &keys, Mode::Read)?);
+        let pairs = pairs.map(|(key, row)| {
+            Some((json::to_text(&AnyKey::parse(key)?.into_value()), to_json(&item(&row?)?)))
+        });
+        pairs.collect::<Option<_>>().ok_or_else(|| self.refusal(NO_ROW))
+    }
+
+    fn selection(&self, query: &JsonQuery) -> Result<Selection> {
         // The table checks these.
         let value = |json: &[u8]| match query.index {
             Some(_) => self.cbor(json),
@@ -87,7 +121,7 @@ impl<'a> JsonTable<'a> {
             return Err(self.refusal("only a query by an index has fields that could be equal"));
         }
         let last = |(key, row)| Ok::<_, Error>((self.key(key)?, Item::stored(Kind::Typed, &self.cbor(row)?)));
-        let selection = Selection {
+        Ok(Selection {
             index: query.index.map(|name| String::from_utf8_lossy(name).into()),
             equal: query.equal.iter().map(|json| value(json)).collect::<Result<_>>()?,
             from: query.from.map(value).transpose()?.map_or(Unbounded, Included),
@@ -96,13 +130,12 @@ impl<'a> JsonTable<'a> {
             after: query.after.map(last).transpose()?,
             direction: if query.is_reversed { Direction::Backward } else { Direction::Forward },
             limit: query.limit.unwrap_or(usize::MAX),
-        };
-        let keys = self.table.select(parts, &selection)?;
-        let pairs = std::iter::zip(&keys, self.table.get(parts, &keys, Mode::Read)?);
-        let pairs = pairs.map(|(key, row)| {
-            Some((json::to_text(&AnyKey::parse(key)?.into_value()), to_json(&item(&row?)?)))
-        });
-        pairs.collect::<Option<_>>().ok_or_else(|| self.refusal(NO_ROW))
+        })
+    }
+
+    fn stored_row(&self, json: &[u8], old: Option<&Item>) -> Result<Vec<u8>> {
+        let row = parse(json).and_then(|row| item_of(&self.table.types().rows, &row, old, Trust::Stored));
+        row.map(|row| row.to_stored()).map_err(|problem| self.refusal(problem))
     }
 
     fn row(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<Item>> {

@@ -11,6 +11,7 @@ use crate::encoding::envelope::Kind;
 use crate::os::PerProcess;
 use harbor_core::client::Mode;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// Beyond this, all is forgotten. Inner nodes are about a hundredth of a collection.
@@ -33,9 +34,15 @@ struct Known {
     growing: HashMap<u64, (u64, u32)>,
     /// Of each stream's groups that are behind, by the checksums of their names.
     readers: HashMap<(u64, u32), Backlog>,
-    /// Of each table.
-    schemas: HashMap<u64, (Bytes, Arc<Schema>)>,
+    tables: HashMap<u64, KnownTable>,
     bytes: usize,
+}
+
+struct KnownTable {
+    stored: Bytes,
+    schema: Arc<Schema>,
+    /// Whether the last write of rows that had not been read changed an index.
+    blind_writes_use_tree: AtomicBool,
 }
 
 /// The key of a group's next entry, and how many it may deliver from there before the next look.
@@ -195,11 +202,22 @@ impl Hints {
     pub(super) fn table(&self, key: &[u8]) -> Option<(u64, Bytes, Arc<Schema>)> {
         let known = self.read();
         let &(id, _) = known.ids.get(key)?;
-        known.schemas.get(&id).map(|(stored, schema)| (id, stored.clone(), schema.clone()))
+        known.tables.get(&id).map(|table| (id, table.stored.clone(), table.schema.clone()))
     }
 
     pub(super) fn learn_schema(&self, id: u64, stored: &[u8], schema: Arc<Schema>) {
-        self.write().add(4 * stored.len()).schemas.insert(id, (stored.into(), schema));
+        let table = KnownTable { stored: stored.into(), schema, blind_writes_use_tree: true.into() };
+        self.write().add(4 * stored.len()).tables.insert(id, table);
+    }
+
+    pub(super) fn blind_writes_use_tree(&self, id: u64) -> bool {
+        self.read().tables.get(&id).is_none_or(|table| table.blind_writes_use_tree.load(Relaxed))
+    }
+
+    pub(super) fn learn_blind_write(&self, id: u64, used_tree: bool) {
+        if let Some(table) = self.read().tables.get(&id) {
+            table.blind_writes_use_tree.store(used_tree, Relaxed);
+        }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Known> {

@@ -74,7 +74,7 @@ pub trait Parts {
         None
     }
 
-    /// The same for streams' roots, which Redis's commands leave overfull too.
+    /// The same for streams' roots and tables' leaves, which Redis's commands leave overfull too.
     fn later_spills(&mut self) -> Option<&mut Vec<Split>> {
         self.later_splits()
     }

@@ -36,13 +36,13 @@ impl Tree {
         if !new.is_overfull(MAP_LEAF_BYTES) {
             return false;
         }
-        let is_modest = match parts.later_splits().is_some_and(|splits| splits.is_empty()) {
+        let is_modest = match self.later_splits(parts).is_some_and(|splits| splits.is_empty()) {
             true => new.size() <= MOST_OVERFULL * MAP_LEAF_BYTES,
             false => !new.is_overfull(MOST_OVERFULL_ALONE * MAP_LEAF_BYTES),
         };
         // A leaf whose range has grown gets its new fences only by way of its parent.
         let (Shape::Plain, true, Some(_), Some(splits)) =
-            (self.shape, is_modest && old.covers(key), path.steps.last(), parts.later_splits())
+            (self.shape, is_modest && old.covers(key), path.steps.last(), self.later_splits(parts))
         else {
             return false;
         };
@@ -77,6 +77,10 @@ impl Tree {
             }),
         });
         true
+    }
+
+    fn later_splits<'a>(&self, parts: &'a mut dyn Parts) -> Option<&'a mut Vec<Split>> {
+        if self.root.kind == Kind::Table { parts.later_spills() } else { parts.later_splits() }
     }
 }
 

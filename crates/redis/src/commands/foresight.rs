@@ -3,12 +3,13 @@
 //! A command that is not named here, or a wrong guess, costs only trips: the body discovers what it lacks.
 
 use super::streams::reading::Reading;
-use super::{Request, sorted_sets};
+use super::{Request, records, sorted_sets};
 use crate::keyspace::fields::scan_key;
 use crate::resp::Arg;
 use harbor::collections::raw::End::{self, Back, Front};
 use harbor::collections::raw::{Hints, PartId, Touch};
 use harbor::{Kind, Mode};
+use std::sync::Arc;
 
 /// More fields are fetched by the command, in one trip.
 const MOST_FIELDS: usize = 64;
@@ -17,7 +18,7 @@ const MOST_FIELDS: usize = 64;
 pub fn foresee(
     request: &Request,
     key: &[u8],
-    hints: &Hints,
+    hints: &Arc<Hints>,
     mode: Mode,
     wanted: &mut Vec<(PartId, Mode)>,
 ) -> bool {
@@ -53,7 +54,11 @@ pub fn foresee(
                 .inspect(|(name, _)| touch(Touch::Delivery(name)));
             return false;
         }
-        (Kind::Table, command) => return command.starts_with("table."),
+        (Kind::Table, command) => {
+            return records::foresee(command, &request.args, hints, mode)
+                .map(|it| wanted.extend(it))
+                .is_some();
+        }
         (Kind::SortedSet, command) => {
             let Some(places) = sorted_sets::places(command, &request.args) else { return false };
             places.iter().for_each(|place| touch(Touch::Key(place, mode)));

@@ -5,8 +5,11 @@ use super::bounded;
 use crate::error::{Error, Outcome, SYNTAX, WRONG_TYPE};
 use crate::keyspace::{Entry, Keyspace, Kind, client_name};
 use crate::resp::{Arg, Reply};
+use harbor::Mode;
 use harbor::collections::Item;
+use harbor::collections::raw::{Hints, PartId};
 use harbor::records::{JsonQuery, JsonTable, SHARED_TYPES, SharedTypes, to_json};
+use std::sync::Arc;
 
 /// As in RedisJSON, `$` stands for a list of all that match, and `.` for the value itself.
 fn is_listed(path: &[u8]) -> Outcome<bool> {
@@ -83,7 +86,7 @@ pub fn table_del(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     })
 }
 
-pub fn table_range(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+fn query(args: &[Arg]) -> Outcome<JsonQuery<'_>> {
     let (mut options, mut query) = (Options(&args[2..]), JsonQuery::default());
     while let Some(word) = options.word() {
         match &word[..] {
@@ -98,10 +101,25 @@ pub fn table_range(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
             _ => return Err(SYNTAX.into()),
         }
     }
+    Ok(query)
+}
+
+pub fn table_range(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    let query = query(args)?;
     if entry(keyspace, Kind::Table, &args[1])?.is_none() {
         return Ok(Reply::Pairs(Vec::new()));
     }
     let rows = with_table(keyspace, &args[1], |table, keyspace| Ok(table.select(keyspace, &query)?))?;
     keyspace.hold_reply(2 * rows.len())?;
     bounded(rows.into_iter().flat_map(|(key, row)| [key, row]).map(Reply::bulk)).map(Reply::Pairs)
+}
+
+/// The parts that one of these commands is likely to need. `None` for any other.
+pub fn foresee(command: &str, args: &[Arg], hints: &Arc<Hints>, mode: Mode) -> Option<Vec<(PartId, Mode)>> {
+    let table = JsonTable::remembered(args.get(1).filter(|_| command.starts_with("table."))?, hints);
+    Some(match (table, command, &args[2..]) {
+        (Some(table), "table.range", _) => query(args).map(|it| table.foresee_query(&it)).unwrap_or_default(),
+        (Some(table), _, [key, rest @ ..]) => table.foresee(key, rest.first().map(|row| &row[..]), mode),
+        _ => Vec::new(),
+    })
 }

@@ -194,3 +194,28 @@ fn bug_2201_each_key_and_row_that_a_range_gives_can_be_given_back() {
         }
     }
 }
+
+#[test]
+fn a_row_is_added_changed_and_read_with_no_trip_once_its_table_is_known() {
+    let cluster = Cluster::start(1);
+    let (yard, mut ask) = (yard(&cluster), connect(&cluster));
+    let trips = || cluster.nodes[0].internal().counters().times(harbor_core::Rare::BodyAsksForMoreObjects);
+    let row = |seal: u32, tonnes: u32| {
+        json!({"block": "B1", "seal": seal, "tonnes": tonnes, "heat": 0, "ship": null, "ports": []})
+            .to_string()
+    };
+    let mut count = |tonnes| {
+        let before = trips();
+        for seal in 1000..3000 {
+            let key = format!(r#""D{}""#, seal * 7919 % 2000);
+            ask(&["TABLE.SET", "yard", &key, &row(seal, tonnes)]).unwrap();
+            assert_eq!(ask(&["TABLE.GET", "yard", &key]).unwrap()[0]["seal"], seal);
+        }
+        trips() - before
+    };
+    // Each took two or more. Some leaves split meanwhile, and the hints must learn of that.
+    let (added, changed) = (count(1), count(2));
+    assert!(added < 500 && changed < 50, "{added} trips to add 2,000 rows, and {changed} to change them");
+    let by_seal = cluster.nodes[0].atomically(move |tx| yard.by("seal").range(1000..).rows(tx)).unwrap();
+    assert!(by_seal.iter().map(|(_, row)| (row.seal, row.tonnes)).eq((1000..3000).map(|seal| (seal, 2.0))));
+}

@@ -31,10 +31,14 @@ pub(super) struct Edits {
 }
 
 impl RawTable<'_> {
-    /// The leaves that these rows need if they are new, and few.
+    /// For a write of rows that have not been read: the leaves that they need if they are new, and few. None if the last
+    /// such write needed none.
     pub fn foresee_new(&self, rows: &Changes) -> Vec<(PartId, Mode)> {
         let mut wanted = Vec::new();
-        if rows.len() * (2 + self.schema.indexes.len()) > MOST_GUESSED {
+        let known = self.root().hints.as_ref().zip(self.root().id());
+        if rows.len() * (2 + self.schema.indexes.len()) > MOST_GUESSED
+            || known.is_some_and(|(hints, id)| !hints.blind_writes_use_tree(id))
+        {
             return wanted;
         }
         for (key, row) in rows.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {
@@ -43,6 +47,13 @@ impl RawTable<'_> {
             wanted.extend(entries.map(|(entry, _)| (self.tree.0.hinted(&entry), Mode::Write)));
         }
         wanted
+    }
+
+    /// Tells [`RawTable::foresee_new`] what such a write has done.
+    pub fn learn_blind_write(&self, written: &RowsWritten) {
+        if let Some((hints, id)) = self.root().hints.as_ref().zip(self.root().id()) {
+            hints.learn_blind_write(id, written.used_tree);
+        }
     }
 
     /// Stores each row, or with `None` removes it. If any is refused, it writes nothing.
