@@ -72,6 +72,11 @@ pub mod simulation {
         (tx.later_splits, tx.expiry.planted) = (Some(Vec::new()), planted);
     }
 
+    /// The splits that the run has put off.
+    pub fn end_table_work(tx: &mut crate::Tx) -> crate::Result<Vec<crate::tree::Split>> {
+        tx.settle_tables().map(|()| tx.later_splits.take().unwrap_or_default())
+    }
+
     /// One step of the garbage collector. Returns whether it found anything.
     pub fn collect_garbage(tx: &mut crate::Tx) -> crate::Result<bool> {
         crate::tree::collect_some(tx, crate::tree::garbage::FEW_AT_ONCE)

@@ -373,7 +373,8 @@ impl<'a> Transaction<'a> {
                     tx.body_type = std::any::Any::type_id(&body);
                     tx.restore_alert = if reads_marker || late > 0 { None } else { alert.clone() };
                     tx.later_splits = Some(Vec::new());
-                    let result = tx.with_patience(waits_until, hidden + late, &body);
+                    let settled = |tx: &mut Tx| body(tx).and_then(|value| tx.settle_tables().map(|()| value));
+                    let result = tx.with_patience(waits_until, hidden + late, settled);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
                     if is_alerted() && !check_marker(tx).map(|marker| has_heeded(tx, marker))? {

@@ -8,7 +8,8 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{self, Key};
 use crate::error::Result;
-use crate::tree::{Growth, PartId, Parts, Split, garbage, id_of, settle_growth};
+use crate::tree::table::settle_entries;
+use crate::tree::{Growth, LaterEntries, PartId, Parts, Split, garbage, id_of, settle_growth};
 use harbor_core::client::Mode;
 use harbor_core::planted::Bug;
 use std::collections::BTreeSet;
@@ -50,6 +51,10 @@ impl Parts for Tx {
         Some(&mut self.later_growth)
     }
 
+    fn later_entries(&mut self) -> Option<&mut Vec<LaterEntries>> {
+        Some(&mut self.later_entries)
+    }
+
     fn has_planted(&self, bug: Bug) -> bool {
         bug.is(self.expiry.planted)
     }
@@ -77,9 +82,22 @@ impl Tx {
         split.spill(self, root)?.map_or(Ok(()), |root| self.write(key, Some((envelope, &root))))
     }
 
+    /// Makes the changes of tables' entries that it has put off. Those may ask for splits.
+    pub(crate) fn settle_tables(&mut self) -> Result<()> {
+        if self.later_entries.is_empty() { Ok(()) } else { settle_entries(self) }
+    }
+
+    /// For a run that is about to read something that it came with. That may be busy, so no trip should be left for later.
+    #[cold]
+    pub(super) fn bring_leaves(&mut self) -> Result<()> {
+        let leaves = self.later_entries.iter().flat_map(|it| &it.leaves);
+        self.guess_parts(&Vec::from_iter(leaves.map(|&id| (id, Mode::Write))))
+    }
+
     /// Before its writes are committed: adds to the maps' tallies, and puts on the garbage list each large collection that
     /// this run leaves with no root.
     pub(super) fn settle_collections(&mut self) -> Result<()> {
+        self.settle_tables()?;
         let has_none = self.later_growth.is_empty() && self.founded.is_empty();
         if has_none && self.was_given_only_plain_buckets() { Ok(()) } else { self.settle_some_collections() }
     }

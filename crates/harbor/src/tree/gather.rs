@@ -5,9 +5,8 @@
 
 use super::btree::Tree;
 use super::node::Node;
-use super::parts::{PartId, Parts, TALLIES, TOP};
+use super::parts::{PartId, Parts, TOP};
 use super::path::{Path, Target};
-use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::collections::BTreeMap;
@@ -43,13 +42,9 @@ impl Tree {
 
     /// Fetches the leaves of these keys for writing, and mends the hints that lead to them.
     ///
-    /// They must be at most [`MOST_GUESSED`].
-    pub fn gather(&self, parts: &mut dyn Parts, keys: &[&[u8]]) -> Result<()> {
+    /// They must be at most [`MOST_GUESSED`]. Each trip also brings the part `beside`.
+    pub fn gather(&self, parts: &mut dyn Parts, keys: &[&[u8]], beside: Option<PartId>) -> Result<()> {
         let mut is_stale = vec![false; keys.len()];
-        // A map's writer has come with a tally. To fetch that again after reading a busy leaf would cost it its run.
-        let mut tallies =
-            (1..=TALLIES).map(|number| self.part(number)).filter(|_| self.root.kind != Kind::Table);
-        let tally = tallies.find(|&id| parts.has_part_at_hand(id));
         for _ in 0..MOST_TRIPS {
             let mut wanted = Vec::new();
             for (key, is_stale) in std::iter::zip(keys, &mut is_stale) {
@@ -61,7 +56,7 @@ impl Tree {
             if wanted.iter().all(|&(id, _)| parts.has_part_at_hand(id)) {
                 break;
             }
-            wanted.extend(tally.map(|id| (id, Mode::Write)));
+            wanted.extend(beside.map(|id| (id, Mode::Write)));
             wanted.sort_unstable_by_key(|&(id, mode)| (id, mode == Mode::Read));
             wanted.dedup_by_key(|&mut (id, _)| id);
             parts.guess_parts(&wanted)?;

@@ -246,9 +246,7 @@ impl RawMap {
         if growth == 0 || self.is_small() || self.0.is_counted() || self.root().kind == Kind::Table {
             return Ok(());
         }
-        let mut numbers = [own].into_iter().chain(1..=TALLIES);
-        let id =
-            self.0.part(numbers.find(|&number| parts.has_part_at_hand(self.0.part(number))).unwrap_or(own));
+        let id = self.tally_at_hand(parts, own).unwrap_or(self.0.part(own));
         let growth = Growth { tally: id, entries: growth, key_sum: self.root().key_sum.0 };
         let Some(noted) = parts.later_growth() else { return add_to_tally(parts, growth) };
         match noted.iter_mut().find(|it| it.tally.collection() == id.collection()) {
@@ -258,18 +256,29 @@ impl RawMap {
         Ok(())
     }
 
+    fn tally_at_hand(&self, parts: &dyn Parts, likeliest: u64) -> Option<PartId> {
+        let numbers = [likeliest].into_iter().chain(1..=TALLIES).filter(|_| self.root().kind != Kind::Table);
+        numbers.map(|number| self.0.part(number)).find(|&id| parts.has_part_at_hand(id))
+    }
+
     /// The leaf of `key`, if the hints lead to it. The rest of the path is only a guess.
     fn shortcut(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<Option<(Path, Node)>> {
         let guess =
             |parts: &mut dyn Parts| self.guess_leaf(parts, Target::Key(key), mode, |leaf| leaf.covers(key));
-        let found = guess(parts)?;
-        // A writer that read its way down would lose its run to the next split, while it queued for a busy leaf.
         let is_hinted = self.0.shape == Shape::Plain && !self.is_small() && self.root().hints.is_some();
-        if found.is_none() && is_hinted && mode == Mode::Write && parts.later_splits().is_some() {
-            self.0.gather(parts, &[key])?;
+        if !is_hinted || mode != Mode::Write || parts.later_splits().is_none() {
             return guess(parts);
         }
-        Ok(found)
+        if parts.has_part_at_hand(self.0.hinted(key))
+            && let Some(found) = guess(parts)?
+        {
+            return Ok(Some(found));
+        }
+        // A writer that read its way down would lose its run to the next split, while it queued for a busy leaf. So would
+        // one that read the leaf, and then went back for the tally that it had come with.
+        let tally = self.tally_at_hand(parts, 1);
+        self.0.gather(parts, &[key], tally)?;
+        guess(parts)
     }
 
     /// The leaf that the hints suggest, if it `fits`. Any leaf that exists is in the tree, for a map of this shape

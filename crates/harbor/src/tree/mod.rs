@@ -50,7 +50,7 @@ pub use map::RawMap;
 pub(crate) use map::settle_growth;
 pub(crate) use mending::{LoggedLives, OldParts, Outlived, Remains, Rootless};
 pub(crate) use node::item_bytes;
-pub use parts::{Growth, PartId, Parts, Split};
+pub use parts::{Growth, LaterEntries, PartId, Parts, Split};
 pub use path::End;
 pub use queue::RawQueue;
 pub use range::Direction;

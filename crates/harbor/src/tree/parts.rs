@@ -34,6 +34,16 @@ pub struct Growth {
     pub(super) key_sum: [u8; 4],
 }
 
+/// What one write has yet to change in a table's tree.
+#[derive(Clone)]
+pub struct LaterEntries {
+    /// Of each entry, as the hints suggest.
+    pub(crate) leaves: Vec<PartId>,
+    pub(super) make: Arc<EntriesBody>,
+}
+
+type EntriesBody = dyn Fn(&mut dyn Parts) -> Result<()> + Send + Sync;
+
 /// It is given the stream's root, and returns the new one if that differs.
 type SplitBody = dyn Fn(&mut dyn Parts, Option<Bytes>) -> Result<Option<Bytes>> + Send + Sync;
 
@@ -85,6 +95,11 @@ pub trait Parts {
         None
     }
 
+    /// Where a run may note the changes of tables' entries that it is to make later. Each of its trips brings their leaves.
+    fn later_entries(&mut self) -> Option<&mut Vec<LaterEntries>> {
+        None
+    }
+
     /// Whether the simulator has planted this bug.
     fn has_planted(&self, _: Bug) -> bool {
         false
@@ -126,6 +141,12 @@ impl Split {
     /// Its body, if it spills the stream that has this root. Returns the new root, if that differs.
     pub fn spill(&self, parts: &mut dyn Parts, root: Bytes) -> Result<Option<Bytes>> {
         (self.body)(parts, Some(root))
+    }
+}
+
+impl std::fmt::Debug for LaterEntries {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.leaves.fmt(f)
     }
 }
 

@@ -390,25 +390,24 @@ fn a_queue_can_be_emptied_under_a_key_too_long_to_hold_its_last_item() {
     }
 }
 
-/// One whose leaf had split came back without a tally, and lost its run while it fetched that.
+/// A trip after it has read its leaf would cost a writer of a rising key its run.
 #[test]
-fn writers_of_a_rising_key_are_seldom_run_again() {
-    let (cluster, map) = (Cluster::start(3, |_, _| {}), Map::<u64, u64>::new("log"));
-    let handles = [(); 3].map(|()| Map::<u64, u64>::new("log"));
-    let filled = map.clone();
-    cluster.nodes[0].atomically(move |tx| filled.extend(tx, (0..5000).map(|key| (key, key)))).unwrap();
-    let (mut open, mut retries) = (std::collections::VecDeque::new(), 0);
-    for key in 5000..11_000 + 192 {
-        if key < 11_000 {
-            let (node, map) = (&cluster.nodes[key as usize % 3], handles[key as usize % 3].clone());
-            open.push_back(node.transaction().run_async(move |tx| map.insert(tx, &key, &key)));
-        }
-        if key >= 5000 + 192 {
-            let (is_new, trace) = open.pop_front().unwrap().wait_traced();
-            assert!(is_new.unwrap());
-            retries += usize::from(trace.retries);
-        }
-    }
-    assert!(retries < 300, "{retries} retries of 6,000 inserts");
-    assert_eq!(cluster.nodes[1].atomically(move |tx| map.len(tx)).unwrap(), 11_000);
+fn a_writer_whose_leaf_has_split_keeps_its_tally_at_hand() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let trips = || cluster.nodes[1].internal().counters().times(harbor_core::Rare::BodyAsksForMoreObjects);
+    let counts = (0..11).map(|round| {
+        let (map, other) = (Berths::new(format!("log {round}")), Berths::new(format!("log {round}")));
+        let entries = |keys: Range<u64>| Vec::from_iter(keys.map(|key| (2 * key, bulky(key))));
+        let (first, reader) = (map.clone(), map.clone());
+        cluster.nodes[0].atomically(move |tx| first.extend(tx, entries(0..100))).unwrap();
+        cluster.nodes[0].atomically(move |tx| reader.last(tx)).unwrap();
+        cluster.nodes[0].atomically(move |tx| other.extend(tx, entries(100..200))).unwrap();
+        let before = trips();
+        assert!(cluster.nodes[1].atomically(move |tx| map.insert(tx, &301, &bulky(0))).unwrap());
+        trips() - before
+    });
+    // The old leaf, the top, and the new leaf. The node's own bodies count too, so some rounds have more.
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_unstable();
+    assert_eq!(counts[counts.len() / 2], 3, "{counts:?}");
 }

@@ -346,3 +346,67 @@ fn a_load_leaves_the_indexes_right_whatever_happens_in_its_midst() {
     assert!(matches!(node.load(&yard, twice), Err(Error::Duplicate { .. })));
     assert_eq!(must_agree(node, "by block", |row| (row.block.clone(), row.departure)), 20_000);
 }
+
+/// It has 5,000 rows, and its handle knows all its leaves.
+fn known_yard(node: &Harbor) -> Yard {
+    let yard = Yard::new("yard").with_index(by_block());
+    fill(node, &yard, 5000);
+    yard
+}
+
+fn shift(yard: &Yard, tx: &mut Tx, key: u32, block: &str) -> Result<()> {
+    let row = yard.get_for_update(tx, &key)?.expect("it was filled");
+    yard.insert(tx, &key, &Container { block: block.into(), ..row }).map(drop)
+}
+
+#[test]
+fn the_leaves_of_a_changed_row_come_with_the_next_trip() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let yard = known_yard(&cluster.nodes[0]);
+    let trips = || cluster.nodes[1].internal().counters().times(harbor_core::Rare::BodyAsksForMoreObjects);
+    let counts = (0..20).map(|round| {
+        let before = trips();
+        on(&cluster.nodes[1], &yard, move |yard, tx| {
+            (0..3).try_for_each(|nth| shift(yard, tx, 200 * round + 61 * nth, &format!("B{}", 7 + nth)))?;
+            tx.set_raw(format!("order {round}"), "go")
+        })
+        .unwrap();
+        trips() - before
+    });
+    // One for each row, and one for the order. The node's own bodies count too, so some rounds have more.
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_unstable();
+    assert_eq!(counts[counts.len() / 2], 4, "{counts:?}");
+    assert_eq!(must_agree(&cluster.nodes[2], "by block", |row| (row.block.clone(), row.departure)), 5000);
+}
+
+#[test]
+fn a_body_sees_the_entries_that_it_has_put_off_and_takes_them_back_with_its_rows() {
+    let cluster = one_node();
+    let (node, yard) = (&cluster.nodes[0], known_yard(&cluster.nodes[0]));
+    let mut rng = fastrand::Rng::with_seed(1);
+    for seed in std::iter::repeat_with(|| rng.u64(..)).take(200) {
+        on(node, &yard, move |yard, tx| {
+            let (mut rng, mut savepoint) = (fastrand::Rng::with_seed(seed), None);
+            let keys = [(); 3].map(|()| rng.u32(..5000));
+            for _ in 0..rng.u8(1..20) {
+                let (key, block) = (keys[rng.usize(..3)], format!("B{}", rng.u8(..10)));
+                match (rng.u8(..8), yard.get(tx, &key)?) {
+                    (0, _) => savepoint = Some(tx.savepoint()),
+                    (1, _) => savepoint.take().into_iter().for_each(|it| tx.rollback_to(it)),
+                    (2, row) => {
+                        let found = yard.by("by block").equal(&block).equal(key).keys(tx)?;
+                        assert_eq!(found, Vec::from_iter(row.filter(|it| it.block == block).map(|_| key)));
+                    }
+                    (3, row) => assert_eq!(yard.range(key..=key).count(tx)?, usize::from(row.is_some())),
+                    (4, Some(_)) => _ = yard.remove(tx, &key)?,
+                    (_, Some(_)) => shift(yard, tx, key, &block)?,
+                    (_, None) => _ = yard.insert(tx, &key, &container(key))?,
+                }
+            }
+            Ok(())
+        })
+        .unwrap();
+    }
+    must_agree(node, "by block", |row| (row.block.clone(), row.departure));
+}

@@ -7,7 +7,7 @@
 //! entries are right, with no row read again. Any other write ends that, and leaves the index to an ordinary backfill.
 
 use super::write::Edits;
-use super::{RawTable, RowsWritten};
+use super::{RawTable, RowsWritten, settle_entries};
 use crate::error::Result;
 use crate::tree::batch::Changes;
 use crate::tree::parts::Parts;
@@ -57,6 +57,7 @@ impl RawTable<'_> {
         if !self.exists() {
             return self.write(parts, rows);
         }
+        settle_entries(parts)?;
         let entries = Vec::from_iter(rows.keys().map(|key| self.schema.entry_by_key(key).0));
         let mut sorted = Vec::from_iter(entries.iter().map(Vec::as_slice));
         sorted.sort_unstable();

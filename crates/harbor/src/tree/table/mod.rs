@@ -8,6 +8,7 @@
 //! Invariant: the tree has exactly the entries that [`Schema`] gives the rows. An index that is being built may lack some,
 //! and one that was dropped may have any. `journal/tables.md` has the reasons.
 
+mod later;
 mod load;
 mod mending;
 mod select;
@@ -17,6 +18,7 @@ mod trial;
 mod upkeep;
 mod write;
 
+pub(crate) use later::settle_entries;
 pub(crate) use load::LoadStep;
 pub(crate) use mending::OldTable;
 pub(crate) use select::Selection;

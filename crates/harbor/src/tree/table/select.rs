@@ -1,6 +1,6 @@
 //! Finding rows by a range of their keys, or of an index.
 
-use super::RawTable;
+use super::{RawTable, settle_entries};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::ordered::{ABOVE_TAGS, AnyKey, all_beginning_with};
 use crate::encoding::value_type::{Sought, ValueType};
@@ -58,6 +58,7 @@ impl RawTable<'_> {
     /// The keys of the rows, in order. It reads no row.
     pub fn select(&self, parts: &mut dyn Parts, selection: &Selection) -> Result<Vec<Bytes>> {
         let spans = self.spans(selection, parts.has_planted(Bug::SkipStripe))?;
+        settle_entries(parts)?;
         let entries = if self.exists() { spans.read(&self.tree.0, parts)? } else { Vec::new() };
         // An entry and its value lie in one leaf.
         let key = |(entry, value): &(Bytes, Bytes)| key_in((entry, value)).map(|key| entry.share(key));

@@ -4,8 +4,8 @@
 //! were there before. It may list their keys in one transaction, and add their entries in another. A dropped index is
 //! first marked so, and then its entries are purged.
 
-use super::RawTable;
 use super::write::Edits;
+use super::{RawTable, settle_entries};
 use crate::error::Result;
 use crate::tree::parts::Parts;
 use crate::tree::range::Direction;
@@ -134,6 +134,7 @@ impl RawTable<'_> {
 
     /// The first entries within these bounds, stripe after stripe.
     fn entries(&self, parts: &mut dyn Parts, bounds: (&[u8], &[u8]), limit: usize) -> Result<Vec<Vec<u8>>> {
+        settle_entries(parts)?;
         let found =
             Spans::new([[]].into_iter(), bounds, Direction::Forward, limit).read(&self.tree.0, parts)?;
         Ok(found.iter().map(|(entry, _)| entry.to_vec()).collect())

@@ -1,6 +1,6 @@
 //! Changing rows, and their entries with them.
 
-use super::RawTable;
+use super::{RawTable, settle_entries};
 use crate::encoding::bytes::Bytes;
 use crate::error::{Error, Result};
 use crate::tree::batch::Changes;
@@ -115,7 +115,9 @@ impl RawTable<'_> {
             self.found(parts, (*self.schema).clone())?;
             parts.prefetch_new_parts(&self.foresee_rows(rows.keys(), Mode::Write))?;
         }
-        self.apply(parts, edits, inner)?;
+        if inner == Mode::Write || !self.put_off(parts, edits.in_order()) {
+            self.apply(parts, edits, inner)?;
+        }
         if !puts_off && changed.clone().next().is_some() && !parts.has_planted(Bug::WriteUnseenByLoad) {
             self.interrupt_load()?;
         }
@@ -151,10 +153,11 @@ impl RawTable<'_> {
         }
         keys.sort_unstable();
         if keys.len() <= MOST_GUESSED {
-            self.tree.0.gather(parts, &keys)?;
+            self.tree.0.gather(parts, &keys, None)?;
         } else {
             self.fetch_paths(parts, &keys, inner)?;
         }
+        settle_entries(parts)?;
         let unique = |entry: &[u8]| self.schema.kept().find(|it| it.number == entry[0] && it.index.is_unique);
         let mut changes = Changes::new();
         for (entry, value) in gone {
@@ -187,6 +190,12 @@ impl RawTable<'_> {
 impl Edits {
     pub fn adding(entries: impl Iterator<Item = IndexEntry>) -> Edits {
         Edits { gone: Vec::new(), new: entries.collect() }
+    }
+
+    /// Each entry with its new value.
+    fn in_order(&self) -> impl Iterator<Item = (&Vec<u8>, Option<&Vec<u8>>)> + Clone {
+        let gone = self.gone.iter().map(|(entry, _)| entry).filter(|entry| !self.new.contains_key(*entry));
+        gone.map(|entry| (entry, None)).chain(self.new.iter().map(|(entry, value)| (entry, Some(value))))
     }
 
     pub fn add(&mut self, index: &StoredIndex, (entry, value): IndexEntry) -> Result<()> {

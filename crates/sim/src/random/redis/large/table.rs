@@ -9,8 +9,8 @@ use super::Large;
 use crate::random::dice::Dice;
 use fastrand::Rng;
 use harbor::collections::IndexWork;
-use harbor::collections::raw::{Parts, Split};
-use harbor::internal::simulation::{TableLoad, begin_table_work};
+use harbor::collections::raw::Split;
+use harbor::internal::simulation::{TableLoad, begin_table_work, end_table_work};
 use harbor::{Error, Index, Object, Result, Table, Tx};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
@@ -153,7 +153,11 @@ impl Large {
                 let berth = (self.runtime.now().0 / 200_000) as u32 % BERTHS;
                 let new = Rows::from([(keys[0], Row { berth: Some(berth), ..draw_row(rng) })]);
                 let book = move |tx: &mut Tx| match table.by("berth").equal(berth).count(tx) {
-                    Ok(0) => write(tx, &table, number, &new, &[]),
+                    Ok(0) => {
+                        write(tx, &table, number, &new, &[])?;
+                        let taken = table.by("berth").equal(berth).count(tx);
+                        taken.map(|taken| assert_eq!(taken, 1, "{WRONG_TABLE}: a run misses its own row"))
+                    }
                     Err(Error::Table { .. }) if !is_ready(tx, &table, Some("berth"))? => Ok(()),
                     taken => taken.map(drop),
                 };
@@ -245,7 +249,7 @@ impl Large {
         let planted = self.runtime.planted;
         let with_splits = move |tx: &mut Tx| {
             begin_table_work(tx, planted);
-            Ok((body(tx)?, tx.later_splits().map(std::mem::take).unwrap_or_default()))
+            Ok((body(tx)?, end_table_work(tx)?))
         };
         let (value, splits): (T, Vec<Split>) = match self.runtime.run(rng, &[], with_splits).await? {
             Err(Error::Failed(_) | Error::Duplicate { .. }) => return None,
