@@ -6,6 +6,10 @@
 
 **How it shows.** Another program leaves each node 6 MiB or less. Writes are refused, and reads go on. A rolling restart then stops nodes, also some that were not restarted, and the cluster may stop with them. With 10 MiB it does not. Nothing is lost, and they start once there is room.
 
+With spread data it takes no other program. Six nodes had three stores on disks of 115 MiB, which 50 MiB of data had filled so far that writes were refused. Each restart of one node left less room: 41, 19, 15 and 11 MiB.
+The fourth stopped all nodes. [That happened in two runs of two](../promise-checks.md#the-last-check-of-the-round), and sooner in a third. It did not happen without spreading, without stores, or on disks of 800 MiB.
+By its files, a store then has open segments for each hub and each view, where the reserve counts two.
+
 **Cause,** by reading. A new view and a checkpoint's slice must be written whatever the room. The log grows by whole segments of 4 MiB, and the reserve is only counted, so another program can take it. For the same reason, one that takes the space between two looks, or during a rewrite, stops the node.
 
 **Mended for nodes with files of their own.** Once its log has 16 segments, a node keeps four free ones allocated, and a smaller log keeps fewer.

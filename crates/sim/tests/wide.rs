@@ -1,6 +1,7 @@
 //! Transactions with many objects. However many come at once, each poll works on only a few.
 
 use harbor_core::client::MAX_RETRIES;
+use harbor_core::settings::Scheduler;
 use harbor_core::{NodeId, Rare};
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, reader, txn};
 
@@ -129,4 +130,23 @@ fn wide_waiters_are_woken_a_few_at_a_time() {
         story.commit(member, txn().set("gate", 1));
         expect_short_polls(&mut story, tickets);
     }
+}
+
+/// A body that draws new objects in each run, as one that makes a collection large does, would otherwise never end.
+#[test]
+fn bug_2460_under_a_rival_scheduler_too_the_token_ends_runs_that_are_dropped_for_room() {
+    let setup = Setup::new(5).with(|settings| {
+        (settings.limits.window_bytes, settings.scheduler) = (1 << 10, Scheduler::Backoff);
+    });
+    let mut story = Story::with(setup);
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, txn().add("chart", 1).padded_to(10 << 10));
+    let takes_all_room = story.submit(member, txn().read("chart").add("berth", 1).work(ms(1000)));
+    story.run_for(ms(50));
+    let plans = (0..100).map(|step| format!("plan {step}"));
+    let body = plans.fold(txn().read("chart").add("crane", 1).discover(), |body, plan| body.read(&plan));
+    let retries = story.commit(member, body).trace.retries;
+    assert!(story.reached(Rare::RunDroppedToSaveMemory) > 0);
+    assert!(retries <= MAX_RETRIES, "{retries} retries");
+    story.expect_commit(takes_all_room);
 }
