@@ -51,6 +51,17 @@ The builds below are release builds without link-time optimization, on 32 cores 
 
 The aim of 10 ms holds in nine runs of nine. A tenth, with a million deliveries a second, just missed it. The last column was not taken in turn with these, so **we cannot say how much is the code and how much the quieter machine.**
 
+Later runs were beside many builds, so they had a raised priority. The first set is of 46a7d4b4, and the second of 254f6e77 in the tests' build.
+
+| Writers | Readers | Commits a second | p99 delay, ms, at `nice -10` and a load of 70 to 90 | At `nice -19` and 115 |
+|--:|--:|---|---|---|
+| 256 | 1 | 33,000 to 48,000 | **10.2** / 9.8 / **10.2** | 7.3 / 3.1 / 3.3 |
+| 8 | 1 | 1,800 to 3,100 | 3.4 / 3.4 / 1.6 | 4.1 / 1.7 / 6.3 |
+| 1 | 1,000 | 220 to 260 | 5.6 / **13** / **17** | 4.5 / 5.0 / 4.9 |
+| 8 | 1,000 | 1,100 to 1,500 | **87 / 28 / 73** | **34 / 24 / 42** |
+
+The last row still misses the aim, and we had no quiet machine to try it on. In one run of it the hub used under half a core, and all readers together about one, with a flat profile.
+
 ### The main job, with every key watched
 `scripts/bench-feed.py` watches all keys before they are loaded, and runs one `harbor changes`. Each row is one short run, which verified. On 600 nodes it had `--objects 2000000 --warmup 4 --duration 10`.
 
@@ -76,6 +87,8 @@ In the simulator, a commit of four values of 160 bytes writes 7,159 bytes to fiv
 **Three quarters of the rate now hold.** With thin link-time optimization, and otherwise as above, 600 nodes committed all of 112,500 a second, at a p50 of 44 ms and a p99 of 71, with no backlog, and verified.
 The reader took 2 GB of lines, whose age was 85 ms at the median and 328 at p99. The disk took about 620 MB a second, new segments included. That is one run.
 It had the other gains of the days between too, such as steady hubs, so **we cannot say how much is the echoes' own.**
+
+On 48 nodes of 46a7d4b4, at a load of 110 to 120, all of 15,000 a second committed and verified in two runs with every key watched, as in two without. The p99 was 176 and 633 ms, against 181 and 179.
 
 ### What made readers faster
 These came together, and were not timed apart.
