@@ -67,6 +67,9 @@ Each row is five runs of 1.2 s, in turn with Redis and with the same build witho
 - **The first build took any write of one key.** But the feed shows what a transaction leaves, so it would lose one client's `SET` behind another's, or an entry that its neighbour trims. So only `XADD key *` joins.
 - If one client is gone, the whole convoy is withdrawn, and each of the others runs by itself. So it is after any failure but an outage.
 
+**The length does not matter, but the cluster's size in bytes does.** An entry took 86 to 102 µs from 1,000 entries, 91 to 98 from a million, and 172 to 188 from 10 million. We suspected the tree.
+But those are 650 MiB, so the data had [spread](spreading.md), and five nodes had three hubs. In turn on such a cluster, the long stream took 154 to 196 µs and a new one 151 to 203. `INCR` took 190 to 215, where it took 117 and 125 on the empty one.
+
 Three tests beside the code hold a convoy back, and then run it, withdraw it, or lose its outcome. `kills/appends.py` has 200 clients on one stream, a third of whom hang up after 0.7 s.
 Through 18 kills and pauses of the hub and of a minority, each of 465,516 acknowledged entries was there once, under its own id. The simulator's Redis clients send no `XADD`, so it does not run convoys.
 
