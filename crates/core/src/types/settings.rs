@@ -354,6 +354,12 @@ impl Limits {
         self.segment_bytes.div_ceil(32) as usize
     }
 
+    /// The [line](Limits::line) for a cluster of `nodes`, of which `neighbours` share this node's machine. Between machines a
+    /// round takes as long whatever its size, so a short line caps the rate. `journal/twelve-machines.md` has the measurements.
+    pub fn line_for(nodes: usize, neighbours: usize) -> usize {
+        Limits::default().line * if neighbours < nodes { 3 } else { 1 }
+    }
+
     /// Has a hub keep no more idle objects than this. It may hold the values of two more windows.
     pub fn fit_hub_to(&mut self, bytes: usize) {
         self.resting_bytes = self.resting_bytes.min(bytes);
