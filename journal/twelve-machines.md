@@ -114,12 +114,75 @@ A fixed buffer also ends Linux's tuning, and a usual host caps it at 208 KB, whi
 - **That a larger pool has twelve quiet machines.** We probed 21, and later four more. Those that we kept were as bad a minute later.
 - **That cores which never sleep are not taken away.** With a spinning process of the lowest priority on each, the floor had 55 / 125 and little stolen. In the next run the worst machine lost 44% again.
 
-# Before the release
-
-## The questions
+## Before the release
 One machine answers none of these: it cannot lose its power in part, and all its nodes stall together.
 
 1. With stores, at the main job's rate, is anything lost when one machine, five or all twelve lose their power, with keepers killed and frozen around that? Or when a site is really cut off?
 2. Does the peak hold on twelve machines with a line of 8,000? If not, what stops it: the patience with late rounds, the window, or the tour?
 3. Does the flat job hold twice its rate?
 4. What does a killed hub cost there?
+
+[The scripts](../experiments/twelve-machines/README.md) note each host's stolen time, and [the data](../results/twelve-machines.csv) has every run.
+
+### A first set, at 46a7d4b4
+Builds have the thin link. One host lost 43% in the first run of Harbor, so we replaced that one, once. Its successor lost up to 22%, and another up to 41%.
+
+| In the order run | Waits | Stolen, % | µs a commit |
+|---|--:|--:|--:|
+| The floor, flat, 8 s | 36 / 65 | 1; 24 | 79 |
+| `shift-change`, 10 s | 69 / 149 | 1; 43 | 154 |
+| The floor, peak, 8 s | 38 / 78 | 3; 12 | 97 |
+| `shift-peak`, 12 s | 172 / 1,207 | 3; 17 | 184 |
+
+So the peak holds on such hosts. That run began behind, worked its backlog off in 8 s, and then had 70 / 350.
+
+### What stops the peak
+**Behind a backlog there are only 25 to 45 rounds a second, whatever their size. So the line caps the rate.** With no backlog there are 84.
+A round's turns wait for objects that the tour's legs have, and the other way round. Both take 125 to 250 ms to finish, and with twice as many unfinished they take twice as long. The machines are half idle, and the root takes 0.6 of a core.
+
+Three runs changed their switches every 3 s ([data](../results/twelve-machines-phases.csv)). Each entry is one phase of the last, in thousands of commits a second, from its tenth second on. Legs, the tick and listening were drawn too.
+
+| Unfinished rounds | A line of 2,000 | 8,000 | 24,000 |
+|---|--:|--:|--:|
+| Three | 134; 153 | | 137; 150 |
+| Five, as built | 102; 147 | 133 | **202; 201** |
+| Ten | 103; 148 | 128; 166 | **201; 204** |
+
+**So the line is now 24,000 between machines** (`Limits::line_for`). One machine keeps 8,000, since a longer one [gained nothing there](peak-backlog.md#the-constants).
+Those four phases had two or three unfinished legs, and the hosts were quieter late in the run. We kept five legs by the simulator: on quiet and on noisy hosts, three raised the peak's p99 by 60 to 150%.
+There the longer line changes nothing until the lobby is used, and on `large` hosts it took one second's commits from 89,000 to 105,000.
+
+| Also tried, by phases | Result |
+|---|---|
+| Ten to 24 unfinished rounds, or ten legs, with a line of 8,000 | 85,000 to 146,000, and 143,000 as built |
+| Objects leave at each exchange, and ride on no epoch; the root is asked at every look | 125,000 to 146,000 |
+| A tick of 3 ms; hubs that wake for each packet | No effect that the noise did not hide |
+| A tour from 80 writes a second | 90,000 to 172,000 |
+| More patience with late rounds | Not tried. In the run that held the peak no round was late. But the third run's first ten seconds, while epochs took twice as long, had 5 to 9 late rounds a second, a tour that stood still, and 47,000 to 81,000 commits |
+| A window that grows at once | Not tried. Behind a backlog requests wait in the root's lobby, so the hubs let in more than enough |
+
+The floor has a p99 of 78 ms because its members hand hot objects straight across cells. [We took that out](remote-handoffs.md), and no switch brings it back.
+
+### Power cuts
+The benchmark lost its histories with its machine. With [a patch](../experiments/twelve-machines/README.md#power-cuts) it keeps them apart from the data, and is started again after each cut.
+These machines' cuts keep what was written with `O_DIRECT`, as the log is. So the patch can send the log through the page cache, which is Harbor's way on a file system without direct writes.
+
+One such run of `shift-change` lasted 110 s. Half a second before each cut, two to four keepers and other role holders were killed or frozen, on machines that were cut and on others. **All 14.2 million transactions verified,** and 3,029 of the 9,923 in doubt had committed.
+
+| Cut | The others | Back |
+|---|---|---|
+| One machine, for 4 s | Nothing committed for 1.4 s, over three views. The longest wait was 4.4 s, and none gave up | 1.9 s after its start |
+| Five, for 6 s | 770,000 gave up in all. With k = 24 an epoch took up to 1 s, and 142 of the 350 nodes served only after 6 s | 2.7 s after their start. The backlog lasted 32 s more |
+| All twelve | | 5.7 s after their start, and p99 was 103 ms a second later |
+
+The view that gave the one machine its roles again cost a p99 of 1.9 s. Its handover fell back on a recovery, since the hubs gave up waiting for a clean end.
+
+### A site that is cut off
+One site lost the others for 5 s. The run verified, and the majority served again after 0.9 s. But 22% of 45 s gave up, and **for four seconds, long after the heal, only 5,000 to 13,000 committed a second.**
+
+The counters showed 267,000 bodies that asked for more objects, in a job that declares all. They were looking for the marker of a restore.
+Connections came back one by one, so a probe found dead links, and two views were assigned around them. Such a view bore the reason `DeadLinks` even if a restore had asked for it, and so every node took it for a restore's.
+Each of a million waiting transactions then needed a second turn, and all of them shared one object's places. **A restore's view now keeps its own reason,** and no other raises the alert.
+The price is that a leader elected just after such a view does not know of the dead links, and may need one more view.
+
+We first thought of letting a waiting transaction skip the marker once a later one had found none. But it may hold a snapshot from the midst of the restore.
