@@ -148,7 +148,7 @@ Three runs changed their switches every 3 s ([data](../results/twelve-machines-p
 | Five, as built | 102; 147 | 133 | **202; 201** |
 | Ten | 103; 148 | 128; 166 | **201; 204** |
 
-**So the line is now 24,000 between machines** (`Limits::line_for`). One machine keeps 8,000, since a longer one [gained nothing there](peak-backlog.md#the-constants).
+**So the line is now 24,000 between machines** (`Limits::fit_rounds_to`). One machine keeps 8,000, since a longer one [gained nothing there](peak-backlog.md#the-constants).
 Those four phases had two or three unfinished legs, and the hosts were quieter late in the run. We kept five legs by the simulator: on quiet and on noisy hosts, three raised the peak's p99 by 60 to 150%.
 There the longer line changes nothing until the lobby is used, and on `large` hosts it took one second's commits from 89,000 to 105,000.
 
@@ -158,10 +158,20 @@ There the longer line changes nothing until the lobby is used, and on `large` ho
 | Objects leave at each exchange, and ride on no epoch; the root is asked at every look | 125,000 to 146,000 |
 | A tick of 3 ms; hubs that wake for each packet | No effect that the noise did not hide |
 | A tour from 80 writes a second | 90,000 to 172,000 |
-| More patience with late rounds | Not tried. In the run that held the peak no round was late. But the third run's first ten seconds, while epochs took twice as long, had 5 to 9 late rounds a second, a tour that stood still, and 47,000 to 81,000 commits |
-| A window that grows at once | Not tried. Behind a backlog requests wait in the root's lobby, so the hubs let in more than enough |
+| More patience with late rounds | Only simulated, below. In the run that held the peak no round was late. But the third run's first ten seconds, while epochs took twice as long, had 5 to 9 late rounds a second, a tour that stood still, and 47,000 to 81,000 commits |
+| A window that grows at once | Only simulated, where it changed nothing. Behind a backlog requests wait in the root's lobby, so the hubs let in more than enough |
 
-The floor has a p99 of 78 ms because its members hand hot objects straight across cells. [We took that out](remote-handoffs.md), and no switch brings it back.
+**Between machines a round is now waited for three times as long,** 60 ms for 20. A stall of one host passed for late turns, and the tour then left its objects alone.
+These are simulated runs of 2 or 3 s with 600,000 objects and the longer line, one for each seed. The price is 40 ms more for the others when a turn is really late.
+
+| p99, ms | As it was | Three times the patience |
+|---|--:|--:|
+| The peak at three quarters of its rate, `large` hosts, 12 hubs | 3,220; 4,311; 3,185 | **2,222; 2,013; 1,500** |
+| The flat job there, at its full rate | 301; 303 | **255; 259** |
+| The peak on `uneven` hosts; on `noisy` ones | 361, 421; 194 | 361, 330; 192 |
+| The flat job on those | 85; 89, 92 | 90; 87, 113 |
+
+The floor has a p99 of 78 ms, most likely because its members hand hot objects straight across cells. [We took that out](remote-handoffs.md), and no switch brings it back.
 
 ### Power cuts
 The benchmark lost its histories with its machine. With [a patch](../experiments/twelve-machines/README.md#power-cuts) it keeps them apart from the data, and is started again after each cut.

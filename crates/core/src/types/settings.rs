@@ -274,6 +274,8 @@ pub struct Limits {
     pub window: usize,
     /// Requests that wait for a round at one vertex. Further ones wait in its lobby.
     pub line: usize,
+    /// A round is waited for so many times as long as a full wait queue takes, before its turns are late.
+    pub round_patience: u32,
     /// Objects that one member caches.
     pub cached_objects: usize,
     /// Bytes of idle objects and copies that one hub holds before some are sent home.
@@ -354,10 +356,13 @@ impl Limits {
         self.segment_bytes.div_ceil(32) as usize
     }
 
-    /// The [line](Limits::line) for a cluster of `nodes`, of which `neighbours` share this node's machine. Between machines a
-    /// round takes as long whatever its size, so a short line caps the rate. `journal/twelve-machines.md` has the measurements.
-    pub fn line_for(nodes: usize, neighbours: usize) -> usize {
-        Limits::default().line * if neighbours < nodes { 3 } else { 1 }
+    /// For a cluster of `nodes`, of which `neighbours` share this node's machine. Between machines a round takes as long
+    /// whatever its size, so a short line caps the rate. And one machine's stall must not pass for a late turn.
+    /// `journal/twelve-machines.md` has the measurements.
+    pub fn fit_rounds_to(&mut self, nodes: usize, neighbours: usize) {
+        if neighbours < nodes {
+            (self.line, self.round_patience) = (24_000, 3);
+        }
     }
 
     /// Has a hub keep no more idle objects than this. It may hold the values of two more windows.
@@ -388,6 +393,7 @@ impl Default for Limits {
             open_txns: 8192,
             window: 600,
             line: 8000,
+            round_patience: 1,
             cached_objects: 50_000,
             resting_bytes: 256 << 20,
             table_bytes: 400 << 20,

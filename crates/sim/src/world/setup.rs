@@ -3,7 +3,7 @@
 use super::machines::TUNNELS_RTT;
 use super::{DiskModel, MachineModel, NetworkModel};
 use harbor_core::client::MAX_BUSY_BODIES;
-use harbor_core::settings::{Limits, Timing};
+use harbor_core::settings::Timing;
 use harbor_core::views::Member;
 use harbor_core::{NodeId, Settings};
 use std::collections::BTreeSet;
@@ -103,7 +103,7 @@ impl Setup {
         let widest_rtt = self.settings.timing.widest_rtt;
         self.settings.timing =
             Timing { widest_rtt, ..Timing::for_cluster(members.len(), neighbours, model.cores) };
-        self.settings.limits.line = Limits::line_for(members.len(), neighbours);
+        self.settings.limits.fit_rounds_to(members.len(), neighbours);
         // The machines now take the time that these figures stood for.
         (network.per_packet, self.loop_time) = Default::default();
         let cell_size = Settings::crowded_cell_size(members.len(), neighbours, model.cores);

@@ -57,7 +57,7 @@ impl Pacing {
         // Much work under way explains a long wait. So does the work that the round has done meanwhile.
         let (since, at_first) = *self.waiting.get_or_insert((cx.now, self.rounds[0].awaited));
         let done = LEAST_TURN * at_first.saturating_sub(self.rounds[0].awaited);
-        let deadline = since + scales.work + wait_queues.least_work().max(done) * 2;
+        let deadline = since + scales.patience + wait_queues.least_work().max(done) * 2;
         if cx.now < deadline {
             return Some(deadline);
         }

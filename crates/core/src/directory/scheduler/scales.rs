@@ -12,8 +12,10 @@ pub(super) struct Scales {
     pub hot_gap: Duration,
     /// For how long one leg of the tour keeps the hottest object busy.
     pub leg: Duration,
-    /// A wait queue is full once its bodies will take this long. A round is waited for at least as long.
+    /// A wait queue is full once its bodies will take this long.
     pub work: Duration,
+    /// A round is waited for at least this long.
+    pub patience: Duration,
     /// For how long others may keep a wait queue full, before those parked under it join regardless.
     pub overtaking: Duration,
     /// Shorter bodies do not go in bundles: their objects' moves matter more, and rounds are better at those.
@@ -34,6 +36,7 @@ impl Scales {
             hot_gap: USUAL_TRIP.mul_f32(moves) / 2,
             leg: USUAL_TRIP.mul_f32(moves) * 4 / 5,
             work: trip * 2,
+            patience: trip * 2 * settings.limits.round_patience,
             overtaking: trip * 100,
             bundled_body: trip / 8,
             crowd: (settings.limits.line as f32 * moves) as usize,
