@@ -57,3 +57,6 @@ In each language a test puts a few dozen awkward values in each place of a row t
 | Redis's hashes and sets | | Left out. Their layout belongs to the Redis layer, which a guest does not have |
 
 A CSV file's delimiter was first the one that gave the widest header. Values with bars in them then made a row of data pass for the header, in silence. Now the earliest header wins, if any other row is as wide.
+
+We imported one small file in 77 forms of CSV and 55 of JSON lines, as people and spreadsheets save them. Into a table with a type, each gave the same rows, or was refused with its line or column named.
+With no type, numbers with a decimal comma or an exponent became text ([2430](bugs/2430-import-keeps-doubtful-numbers-as-text.md)). A column with `1,250.5`, `(3)` or `n/a` is still text, which the import prints, and a row of totals is a row.

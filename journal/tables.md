@@ -55,7 +55,7 @@ A map has no stripes. We guessed that its last leaf filled up while its split wa
 - The piece with the asker's key kept the leaf's number. By then that was an early piece, so all who waited had the wrong leaf. Now the last keeps it, if the key was near the end.
 - A writer with a stale hint read its way down, and lost its run to the next split while it queued. It now only peeks, as a table's does.
 
-We do not know what causes the rest. A test of 256 writers on three members, at a load of 130, had 0.22 where we had aimed at 0.1, so no test guards this yet. The columns were measured at different loads. With 64 writers in Python, a removal and an insert took 1.02 to 1.05 runs.
+The rest was [the tally](#a-maps-tally). The columns were measured at different loads. With 64 writers in Python, a removal and an insert took 1.02 to 1.05 runs.
 
 ## The shape
 | Question | Options | Chosen, and why |
@@ -79,7 +79,7 @@ We do not know what causes the rest. A test of 256 writers on three members, at 
 A split needs the leaf's parent and a new name. Its writer has read the leaf by then, and loses its run if that changes during the trip, as a busy leaf does. All who are queued behind it find the same.
 
 Now a leaf of a table or a map may grow to 16 times its size, or to four if one run fills it. The writer that takes it past each further kilobyte asks its own node for a split, which declares its parts, and so loses nothing. The stored form is the same.
-A request that is lost is made again by a later writer. Redis's commands, procedures and batches still split at once, and so does a removal that merges two leaves.
+A request that is lost is made again by a later writer. Redis's commands but for a table's, procedures and batches still split at once, and so does a removal that merges two leaves.
 Any split now leaves its pieces at most 70% full. After a bulk load they had been full, so that each next insert split one.
 
 ## Loads
@@ -134,7 +134,80 @@ The figures above had the development profile against Redis's release. `scripts/
 Two earlier imports, at a load of 100 from other work, took 1.45 and 0.70 times Redis's.
 At ten times the rows (3.2 million; one run, at a load of 80 to 150), the import took 146 s to Redis's 154, `TABLE.SET` ran at 0.23 of `SET` (1,971 a second to 8,464), and a range of 100 took 3.2 ms.
 **A move misses its aim by more than before,** since the bare one gains more from the build. It makes four trips where that makes two. The profile of a planner's process is flat: the kernel, Python and the library have about a quarter each.
-Redis's commands split a leaf at once, and do not put that off. We did not find out whether that is why their inserts fall short.
+Both misses were then traced to [trips](#fewer-trips).
+
+## Fewer trips
+These figures are of release builds without link-time optimization, on five nodes of one 32-core machine **at a load of 70 to 120 from other work.** The sides of each ratio ran in turn.
+Such a load slows a move of plain keys more than it does the whole one, so the shares will be lower on an idle machine, where they were not measured again.
+
+### A move
+Processor time of the planners for each move, with 100,000 rows, told which step costs what:
+
+| A move with | Trips | µs |
+|---|--:|--:|
+| Plain keys | 2 | 411 |
+| A table's row, and the feed | 2 | 395 |
+| And a change of one index | 3 | 763 |
+| And a crane's queue | 4 | 1,285 |
+
+So a row and the feed are free. The tree's own code was under 20 µs. All else grew with the trips: the kernel from 116 to 260 µs, and even the same Python code from 190 to 275, as a run comes back to cold caches.
+
+| Option | Verdict |
+|---|---|
+| Declare the queue | It saves the trip while the queue is small, but the queue then travels in all three turns: 1,062 and 856 moves a second, against 1,366 and 1,023 |
+| A call by which a body says what it will want | Not built. Each user would have to know of trips |
+| Put the push off | Not built. It helps only queues, and a full or spoiled one would fail after the body has returned |
+| **Put the index's changes off until the next trip** | Chosen (`tree/table/later.rs`). No answer depends on them, unless an index is unique |
+
+A run notes up to 24 changes, and each later trip brings their leaves as guesses. They are made before it next reads a tree, and at its end. So a body that changes k rows takes k + 1 trips, where it took 2k.
+It also loses fewer runs, as it reads the leaves last: 1.004 to 1.007 runs a move, for 1.03.
+
+One order would have become worse. A body that changes a row, and then reads a busy key that it has declared, would take its last trip after that read. So the first read of an object at hand fetches the leaves first.
+A body that fixes the time after such a change, with no further read, may still lose one run to the trip at its end.
+
+| Share of the bare rate, by `scripts/bench-yard.py` | |
+|---|---|
+| Before, with 100,000 rows | 0.23, 0.30, 0.43 |
+| After | 0.56, 0.59, 0.69 |
+| After, with 320,000 rows | **0.40, 0.48,** 0.57 |
+| One build, with this change on and off | 0.60 and 0.37; then 0.45 and 0.47 |
+
+**So a move is about at half, and not safely above it.** Three trips are the least, since the stacks name the row, and the row its leaves. Beside them it logs two leaves, and a queue's end of up to 8 KiB, which nobody drains here.
+
+### The Redis port
+`TABLE.SET` declared only the root. It took a trip for the row and one for the leaves, and split a leaf at once.
+Now the table commands declare the row, and the leaves that a new row needs, and their splits are put off. What tells a new row from a changed one is the table's last such write, as in the library, and that note has moved to the hints.
+
+A profile of `TABLE.RANGE` had 63% in the kernel. Each row was turned into JSON on a spare stack, within which its reading took a second. Only one was kept, so each row mapped and unmapped 4 MiB. Both are kept now.
+These changes were not timed apart.
+
+| 100,000 rows, three runs each | Before | After | After, 320,000 rows |
+|---|---|---|---|
+| `TABLE.SET` by 256 clients, as a share of `SET` | 0.23, 0.24, 0.27 | 0.35, 0.42, 0.40 | 0.32, 0.36, 0.29 |
+| Retries each | 0.19, 0.05, 0.025 | **0.12,** 0.013, 0.005 | |
+| A range of 100, in ms | 4.5, 3.1, 3.8 | 1.6, 0.9, 1.2 | 0.9, 1.5, 1.3 |
+
+The first run puts all its keys where the table has none, so they share a few leaves until those have split.
+
+### A map's tally
+A writer of a rising key comes with the last leaf and a tally. If that leaf has split meanwhile, it fetches the right one. But the tally was only a guess, and guesses go at the next trip. So it read the busy leaf, went back for the tally, and lost its run.
+
+Our first fix kept the tally while a stale hint was mended, and gained nothing: 0.13 and 0.06 retries, against 0.10 and 0.001. We then suspected that splits starve. Counts showed that no writer split a leaf, and that 626 lacked the tally where only 541 had mended a hint.
+Another writer of the same process had mostly mended it already, and the trip for the new leaf went without the tally. Now both ways are one.
+
+With 256 writers and 20,000 entries, retries for each insert went from 0.29, 0.17 and 0.05 to 0.018, 0.012 and **0.062.** With 200,000 entries three runs had 0.000. The rate did not change: one leaf takes one writer at a time.
+A handle that has never seen its map has no tally to keep, and still takes that trip.
+
+### The import, and the library
+At a load of 70, the yard's 320,000 rows took 1.04 and 1.05 times as long as in Redis, and before these changes 1.02 and 1.11. At a load of 110 they took 1.04 to 1.38 times.
+Python's thread worked for 3.8 of 8.3 s, and waited for the rest: each batch follows the last, through six processes that wait for a core, where Redis has two. Batches in flight [had lost](#loads).
+
+In the library, with 200,000 rows, inserts ran at 0.36 and 0.37 of plain keys with no retry, and changes of another field at 0.89. A range of 100 took 0.9 ms, and 3.1 at p99.
+
+### Undeclared keys
+The two worst rows of [the table of features](../docs/features.md) are a first walk over 10,000 keys, which takes a round trip for each. If that ends within a second the script times further rounds, which are [read ahead](reading-on.md), and shows their median.
+So one run had 63 and 95 ms through Lua, where another had 1,200 and 1,800. Nothing can foretell the keys of a Rust body, or of a script that fails at a missing key.
+A script that only writes could have dry runs that widen as they fill. That was not built.
 
 ## Large queries
 A row is a part, so a query may have 40,000 rows and leaves. A transaction that writes nothing may also discover keys in the place of parts, up to 50,000 in all. That took one flag in the library, since the protocol never told the two apart.
@@ -166,3 +239,4 @@ Python's `snapshot` has the items of collections. Their parts do not have the pr
 - In seeds 400 to 499 of each 500, the simulator's clients also empty the table and load it, among the other writers. They have not been shown to catch that planted writer. The audit's `--loaders` load 60,000 rows, and read them all at once while cents move between them.
 - The first two catch two planted bugs: a range that skips a stripe, and a row that keeps its old entry.
 - In the audit, each body of the library that declares nothing also keeps a table with two indexes, and checks it against a plain key. No bug is planted there.
+- A test of the library mixes changes that are put off with queries and savepoints, and the simulator's clients query a row that their run has just written. No bug is planted in that mechanism.
