@@ -87,8 +87,26 @@ impl Space {
 fn sharers(config: &Config, own: &Directory) -> u64 {
     let mounts = Mounts::read();
     let Ok(volume) = mounts.volume_of(&own.path) else { return 1 };
-    let paths = config.nodes.iter().map(|node| &node.data_dir);
+    let members = config.nodes.iter().filter(|node| !config.test_guests.contains(&node.id));
+    let paths = members.map(|node| &node.data_dir);
     let sharing = paths.filter(|path| mounts.volume_of(path).is_ok_and(|it| it == volume));
     let directories = sharing.filter_map(|path| fs::metadata(path).ok());
     BTreeSet::from_iter(directories.map(|it| (it.dev(), it.ino()))).len().max(1) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::NodeConfig;
+    use harbor_core::NodeId;
+
+    #[test]
+    fn a_test_clusters_guests_take_no_share_of_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let nodes = (0..5).map(|id| NodeConfig::new(NodeId(id), dir.path().join(id.to_string())));
+        let mut config = Config::new(nodes.collect());
+        config.nodes.iter().for_each(|node| fs::create_dir(&node.data_dir).unwrap());
+        config.test_guests = [3, 4].map(NodeId).into();
+        assert_eq!(sharers(&config, &Directory::lock(&config.nodes[0].data_dir).unwrap()), 3);
+    }
 }
