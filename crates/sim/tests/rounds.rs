@@ -128,3 +128,24 @@ fn on_harsh_hosts_the_window_does_not_cap_the_rate() {
     let share = share_held(1, Scheduler::Rounds, 4, 3000, "{ share = 1, range = [0, 50000] }");
     assert!(share > 0.85, "{share}");
 }
+
+/// These machines can commit about 87,000 a second. The directory could hold a second's worth, and all of that would be late.
+#[test]
+fn twice_the_load_with_short_deadlines_commits_most_of_what_the_machines_can() {
+    let file = r#"
+        name = "overload"
+        nodes = 60
+        objects = 300_000
+        value_bytes = [64, 192]
+        warmup_s = 0
+        duration_s = 3
+        network = { sites = 3, racks_per_site = 2, rtt_ms = { rack = 0.2, site = 0.5, wide = 4 }, jitter = 0.1 }
+        stream = [{ name = "plan", rate = 160_000, deadline_s = 0.5, writes = [2, 8], pick = [
+            { share = 0.4, range = [0, 50_000], zipf = 0.6 }, { share = 0.6, range = [50_000, 300_000] }] }]
+        "#;
+    let workload = Workload::parse(file).unwrap();
+    let setup = setup_for(&workload, 1).on(MachineModel::SLOW).with(|settings| settings.cell_size = Some(10));
+    let report = simulate(&workload, setup, &mut |_| {});
+    let seconds = &report.streams["plan"].seconds;
+    assert!(report.verified && seconds[1].acknowledged + seconds[2].acknowledged > 2 * 62_000, "{seconds:?}");
+}

@@ -276,6 +276,11 @@ impl Hub {
         match message {
             Down::Admit(mut admission) => {
                 self.gate.note_admitted_above(&mut admission);
+                if let (None, Some(opened)) =
+                    (admission.counted_by, self.turns.opened(admission.ticket.number))
+                {
+                    self.admission_queue.note_order(cx.now - opened);
+                }
                 self.admit(cx, admission);
             }
             Down::Withdrawn(ticket) => {
