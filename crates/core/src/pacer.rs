@@ -14,7 +14,7 @@ const WAKEUPS: u64 = 30;
 /// Intervals stretch from not at all to the most between these shares of the machine's time. A crowded machine
 /// that has a backlog still idles for a fifth of it, since the kernel queues threads beside idle cores.
 const COMFORTABLE: f64 = 0.62;
-const FULL: f64 = 0.84;
+const FULL: f64 = 0.8;
 const MOST_STRETCH: f64 = 4.0;
 
 /// A driver keeps one beside its node.
@@ -33,13 +33,21 @@ impl Pacer {
     }
 
     /// Returns new intervals, now and then. `busy` reads the share of the machine's time in use since its
-    /// last call.
-    pub fn review(&mut self, now: Time, wakeups: u64, busy: impl FnOnce() -> Option<f64>) -> Option<Timing> {
+    /// last call, and `has_backlog` asks [the node](crate::Node::has_backlog).
+    pub fn review(
+        &mut self,
+        now: Time,
+        wakeups: u64,
+        busy: impl FnOnce() -> Option<f64>,
+        has_backlog: impl FnOnce() -> bool,
+    ) -> Option<Timing> {
         let (then, woken) = self.looked;
         let usual = self.usual.as_ref().filter(|_| now - then >= PERIOD && wakeups - woken >= WAKEUPS)?;
         self.looked = (now, wakeups);
+        // Behind a backlog hubs wait for each other, so the machine looks less full than it is.
+        let busy = busy().map(|busy| if busy > COMFORTABLE && has_backlog() { FULL } else { busy })?;
         // Only half way, or the relief that it brings would make it oscillate.
-        self.stretch = f64::midpoint(self.stretch, stretch_for(busy()?));
+        self.stretch = f64::midpoint(self.stretch, stretch_for(busy));
         // In whole halves, since each change of the tick moves every hub's steps.
         Some(usual.stretched((self.stretch * 2.0).round() / 2.0))
     }
@@ -59,12 +67,33 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_lengthens_the_tick_only_on_a_busy_machine() {
+        let usual = Timing::for_cluster(600, 600, 32);
+        let tick = |(busy, has_backlog)| {
+            let mut pacer = Pacer::new(&usual, false);
+            let review = |round| {
+                pacer.review(
+                    Time(0) + PERIOD * round,
+                    WAKEUPS * u64::from(round),
+                    || Some(busy),
+                    || has_backlog,
+                )
+            };
+            (1..10).filter_map(review).map(|timing| timing.tick.as_millis()).max().unwrap()
+        };
+        assert_eq!([(0.3, true), (0.67, false), (0.67, true)].map(tick), [6, 7, 13]);
+    }
+
+    #[test]
     fn bug_440_a_tick_that_the_load_has_made_ends_with_it() {
         let usual = Timing::for_cluster(9, 9, 8);
         let mut pacer = Pacer::new(&usual, false);
         let ticks = Vec::from_iter((1..40).map(|round| {
             let busy = if round < 5 { 1.0 } else { 0.0 };
-            pacer.review(Time(0) + PERIOD * round, WAKEUPS * u64::from(round), || Some(busy)).unwrap().tick
+            pacer
+                .review(Time(0) + PERIOD * round, WAKEUPS * u64::from(round), || Some(busy), || false)
+                .unwrap()
+                .tick
         }));
         assert!(usual.tick.is_zero() && !ticks[3].is_zero());
         assert!(ticks[10..].iter().all(Duration::is_zero), "{ticks:?}");

@@ -356,6 +356,7 @@ impl Hub {
             self.epochs.acknowledge(cx, log.watermark(), answered, |cx, member_index, records| {
                 self.sessions.tell_durable(cx, member_index, records)
             });
+        self.turns.laggards.hurry_durable(cx, log.watermark(), &self.sessions);
         for reader in self.snapshots.answer(cx, acknowledged, &self.sessions) {
             self.take_request(cx, reader);
         }

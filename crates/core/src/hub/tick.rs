@@ -1,5 +1,5 @@
 //! A busy cell's hub sends each busy member one packet a tick, and that member answers with one. What is not urgent
-//! waits for that packet. The hub serves a share of them at each look (`link/steps.rs`): members that all woke at once
+//! waits for that packet. The hub serves a share of them at most looks (`link/steps.rs`): members that all woke at once
 //! would queue for the cores, and hold up the hub.
 //!
 //! Each of those packets promises another. So until it comes the member has no cause to wake, not even for a new
@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::link::{LOOKS_IN_A_TICK, TickStep};
 use crate::types::messages::ToMember;
 use crate::types::{MemberIndex, NodeId, Rare, Time};
+use std::ops::Range;
 
 /// A member is busy if it begins a transaction once in so many ticks. A cell is, if its average member is, and the
 /// transactions take a good share of its cores: see `Timing::busy_gap`.
@@ -21,6 +22,8 @@ const BUSY_TICKS: u32 = 4;
 const RENEWAL_TICKS: u32 = 2;
 /// A hub makes up for so many looks that it has missed. One that misses more is full, and its members' ticks grow longer.
 const LOOKS_MADE_UP: u32 = 2;
+/// Members are served at these looks. At the exchange the hub is busiest, and what they say just before it comes too late.
+const SERVING_LOOKS: Range<u32> = 1..LOOKS_IN_A_TICK - 1;
 
 pub(super) struct Tick {
     /// A leaky bucket of the cell's transactions: when it will be empty.
@@ -114,8 +117,13 @@ impl Tick {
         let (steps, count) = (cx.outbox.pace.steps, self.audience.len());
         let gap = steps.between_looks();
         let looks = 1 + (cx.now - cx.outbox.pace.planned_look).as_micros() / gap.as_micros().max(1);
-        let looks = looks.min(u128::from(1 + LOOKS_MADE_UP)) as usize;
-        let (mut places, mut passed_over) = (looks * (count / LOOKS_IN_A_TICK as usize + 1), None);
+        let before = |back| (steps.look_at(cx.now) + LOOKS_IN_A_TICK - back) % LOOKS_IN_A_TICK;
+        let looks = (0..looks.min(u128::from(1 + LOOKS_MADE_UP)) as u32).map(before);
+        let looks = looks.filter(|look| SERVING_LOOKS.contains(look)).count();
+        if looks == 0 {
+            return;
+        }
+        let (mut places, mut passed_over) = (looks * (count / SERVING_LOOKS.len() + 1), None);
         // That is the look which is nearest to a tick later.
         let next_after = |sent: Time| sent + (steps.tick - gap / 2);
         let first = self.first_in_line.min(count);

@@ -35,6 +35,12 @@ impl Steps {
         time + Duration::from_micros(every - time.0.wrapping_add(self.offset_us) % every)
     }
 
+    /// Which look of its tick that time is in. The exchange is 0.
+    pub fn look_at(&self, time: Time) -> u32 {
+        let gap = (self.between_looks().as_micros() as u64).max(1);
+        (time.0.wrapping_add(self.offset_us) / gap % u64::from(LOOKS_IN_A_TICK)) as u32
+    }
+
     pub fn between_looks(&self) -> Duration {
         self.tick / LOOKS_IN_A_TICK
     }

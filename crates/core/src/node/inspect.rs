@@ -121,6 +121,11 @@ impl Node {
         self.roles.as_ref().map(|roles| roles.hot_objects(self.client.cx.now, most)).unwrap_or_default()
     }
 
+    /// Whether it is the root, and thousands of requests wait there.
+    pub fn has_backlog(&self) -> bool {
+        self.roles.as_ref().is_some_and(|roles| roles.has_backlog())
+    }
+
     /// Objects that this node, as a hub of its view, could accept a write to now. It walks them all.
     pub fn writable_objects(&self) -> Vec<ObjectId> {
         self.hub().map(|hub| hub.writable_objects()).unwrap_or_default()

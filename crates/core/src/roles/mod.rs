@@ -80,6 +80,10 @@ impl Roles {
         awaits_answer || self.hub().is_none_or(Hub::has_hot_turns)
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.root.as_ref().is_some_and(|root| root.gate().has_backlog())
+    }
+
     pub fn hub(&self) -> Option<&Hub> {
         self.hub.as_deref()
     }

@@ -136,6 +136,8 @@ pub struct Timing {
     pub tick: Duration,
     /// A cell keeps the tick only while its average member begins a transaction this often.
     pub busy_gap: Duration,
+    /// Whether the machine can spare the wake-ups to serve the oldest transactions ahead of the tick.
+    pub hurries_laggards: bool,
     /// Where there is a tick, a link of the directory carries one packet in so many looks.
     pub directory_looks: u32,
     /// As `link_interval`, for objects that go from hub to hub. If `None`, they ride on the packets that close epochs.
@@ -167,6 +169,7 @@ impl Default for Timing {
             link_interval: Duration::ZERO,
             tick: Duration::ZERO,
             busy_gap: Duration::MAX,
+            hurries_laggards: true,
             directory_looks: 1,
             transfer_interval: Some(Duration::ZERO),
             longest_epoch_interval: Duration::ZERO,
@@ -256,6 +259,7 @@ impl Timing {
         Timing {
             link_interval,
             tick: self.tick + more,
+            hurries_laggards: factor < 2.0,
             transfer_interval: self.transfer_interval.map(|interval| interval + more),
             longest_epoch_interval: self.longest_epoch_interval + between_epochs,
             epoch_interval: self.epoch_interval + between_epochs,

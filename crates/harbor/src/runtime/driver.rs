@@ -410,7 +410,8 @@ impl Driver {
             return;
         }
         let busy = || self.cpu_load.read(now);
-        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, busy) {
+        let has_backlog = || self.node.as_member().is_some_and(|node| node.has_backlog());
+        if let Some(timing) = self.pacer.review(now, self.workers.wakeups, busy, has_backlog) {
             self.node.as_member_mut().expect("it holds a role").set_timing(timing);
         }
     }

@@ -232,6 +232,7 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
         tick: if is_roomy { Duration::ZERO } else { link_interval },
         transfer_interval: link_interval.as_micros().is_multiple_of(2).then_some(link_interval),
         busy_gap: Duration::MAX,
+        hurries_laggards: true,
         directory_looks: if link_interval.as_micros().is_multiple_of(3) { 4 } else { 1 },
         packed_epoch_interval: None,
         longest_epoch_interval: epoch_interval + link_interval * if is_roomy { 5 } else { 1 },

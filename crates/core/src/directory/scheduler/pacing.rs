@@ -12,14 +12,13 @@ use crate::types::messages::Ticket;
 use crate::types::{Rare, Time};
 use std::collections::VecDeque;
 
-/// How many rounds may be unfinished. An object can move about so often between an admission and the news of its turn's end.
-/// But their legs may not add up to more than a lap, or a request for a hot object would wait for several.
-const UNFINISHED: usize = 5;
 /// A round awaits all its hot turns, and others that have met one only while it awaits fewer than this.
 const FEW: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct Pacing {
+    /// How many may be unfinished. Legs may not add up to more than a lap either, or a request would wait for several.
+    most: usize,
     /// From the oldest unfinished one on.
     rounds: VecDeque<Round>,
     /// The number of the first of those, and of the open round.
@@ -40,8 +39,12 @@ struct Round {
 }
 
 impl Pacing {
+    pub fn new(most: usize) -> Pacing {
+        Pacing { most, ..Pacing::default() }
+    }
+
     pub fn must_wait(&self) -> bool {
-        self.rounds.len() >= UNFINISHED || self.rounds.iter().map(|round| round.toured).sum::<u64>() >= LAP
+        self.rounds.len() >= self.most || self.rounds.iter().map(|round| round.toured).sum::<u64>() >= LAP
     }
 
     /// Until when the next round must wait, if it must. Once its patience is over, all that it awaits is late.

@@ -104,7 +104,8 @@ impl Turns {
         let (travel_us, wait_queue_us) = turn.waited_us();
         let grant = Grant { ask: turn.request.ask, id, objects, hot: turn.hot, travel_us, wait_queue_us };
         cx.counters.object_hops += if member == cx.me { 0 } else { grant.objects.len() as u64 };
-        cx.send_if(turn.hot, member, ToMember::Grant(Box::new(grant)));
+        let hurries = turn.hot || self.laggards.hurries_grant(cx, turn);
+        cx.send_if(hurries, member, ToMember::Grant(Box::new(grant)));
         self.ready.extend(turn.followers.iter().copied());
         let (after, hot) = (turn.after.clone(), turn.hot);
         for &(object, ahead_number) in &after {

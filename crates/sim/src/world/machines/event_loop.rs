@@ -293,7 +293,8 @@ impl<B: Body> World<B> {
             let (then, before) = gauge.replace((now, held))?;
             Some(((held - before) / (now - then).as_micros() as f64 / cores).min(1.0))
         };
-        if let Some(timing) = pacer.review(now, *wakeups, busy) {
+        let has_backlog = || process.node.as_member().is_some_and(|node| node.has_backlog());
+        if let Some(timing) = pacer.review(now, *wakeups, busy, has_backlog) {
             crate::world::member(&mut process.node).set_timing(Timing { give_up_after, ..timing });
         }
     }
