@@ -53,17 +53,21 @@ fn with_little_load_nothing_waits_for_a_tick() {
 }
 
 #[test]
-fn a_busy_hub_sends_each_member_one_packet_a_tick_with_its_fragments_among_them() {
-    let mut story = one_cell(TICK);
-    let ((hub, _), nodes) = (story.hub_and_member(), story.nodes());
-    keep_busy(&mut story, &nodes, 10);
-    let (packets, ticks) = (packets_sent(&story, hub), story.reached(Rare::CellTicks));
-    keep_busy(&mut story, &nodes, 100);
-    let (packets, ticks) = (packets_sent(&story, hub) - packets, story.reached(Rare::CellTicks) - ticks);
-    assert!((99..=101).contains(&ticks), "{ticks} ticks");
-    // The standby is also sent each epoch's writes.
-    let most = ticks * (nodes.len() as u64 - 1) + ticks / u64::from(TICKS_IN_AN_EPOCH) + 1;
-    assert!(packets <= most, "{packets} packets in {ticks} ticks");
+fn a_busy_hub_sends_each_member_one_packet_a_tick_with_its_fragments_among_them_and_one_more_for_laggards() {
+    for (hurries, packets_a_tick) in [(false, 1), (true, 2)] {
+        let mut story = one_cell(TICK);
+        let ((hub, _), nodes) = (story.hub_and_member(), story.nodes());
+        story.change_timing(hub, |timing| timing.hurries_laggards = hurries);
+        keep_busy(&mut story, &nodes, 10);
+        let (packets, ticks) = (packets_sent(&story, hub), story.reached(Rare::CellTicks));
+        keep_busy(&mut story, &nodes, 100);
+        let (packets, ticks) = (packets_sent(&story, hub) - packets, story.reached(Rare::CellTicks) - ticks);
+        assert!((99..=101).contains(&ticks), "{ticks} ticks");
+        // The standby is also sent each epoch's writes.
+        let most =
+            packets_a_tick * ticks * (nodes.len() as u64 - 1) + ticks / u64::from(TICKS_IN_AN_EPOCH) + 1;
+        assert!(packets <= most, "{packets} packets in {ticks} ticks");
+    }
 }
 
 #[test]

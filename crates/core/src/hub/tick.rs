@@ -3,7 +3,7 @@
 //! would queue for the cores, and hold up the hub.
 //!
 //! Each of those packets promises another. So until it comes the member has no cause to wake, not even for a new
-//! transaction. A packet that could not wait does duty for one, and puts the next off.
+//! transaction. A packet that could not wait, as for a hot object or a laggard, does duty for one, and puts the next off.
 //!
 //! A cell with little load has no tick, and an idle member is sent none. Nothing here affects safety: a tick that is
 //! late or lost costs only time. `journal/steady-hubs.md` has the measurements.

@@ -12,6 +12,8 @@ use crate::types::messages::Ticket;
 use crate::types::{Rare, Time};
 use std::collections::VecDeque;
 
+/// A round is waited for as long as the work of so many would take.
+const PATIENCE: u32 = 10;
 /// A round awaits all its hot turns, and others that have met one only while it awaits fewer than this.
 const FEW: u32 = 64;
 
@@ -60,7 +62,7 @@ impl Pacing {
         // Much work under way explains a long wait. So does the work that the round has done meanwhile.
         let (since, at_first) = *self.waiting.get_or_insert((cx.now, self.rounds[0].awaited));
         let done = LEAST_TURN * at_first.saturating_sub(self.rounds[0].awaited);
-        let deadline = since + scales.patience + wait_queues.least_work().max(done) * 2;
+        let deadline = since + scales.patience + wait_queues.least_work().max(done) * PATIENCE / self.most as u32;
         if cx.now < deadline {
             return Some(deadline);
         }

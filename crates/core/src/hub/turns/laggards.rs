@@ -20,6 +20,8 @@ pub(in crate::hub) struct Laggards {
     when_durable: AgeBar,
     /// Each record's epoch and member, and when its transaction was submitted.
     undurable: VecDeque<(Epoch, MemberIndex, Time)>,
+    /// By member index: until when it is not hurried again.
+    spared_until: Vec<Time>,
 }
 
 /// Follows the age that one in [`PART`] exceeds.
@@ -41,8 +43,21 @@ fn may_hurry(cx: &Context) -> bool {
 }
 
 impl Laggards {
+    /// Once in a tick, however many transactions the member has.
+    fn take_chance(&mut self, cx: &Context, member_index: MemberIndex) -> bool {
+        let index = usize::from(member_index.0);
+        self.spared_until.resize(self.spared_until.len().max(index + 1), Time(0));
+        let may = cx.now >= self.spared_until[index];
+        if may {
+            self.spared_until[index] = cx.now + cx.outbox.pace.steps.tick;
+        }
+        may
+    }
+
     pub(super) fn hurries_grant(&mut self, cx: &Context, turn: &Turn) -> bool {
-        may_hurry(cx) && self.at_grant.is_exceeded_by(turn.age_us(cx.now))
+        may_hurry(cx)
+            && self.at_grant.is_exceeded_by(turn.age_us(cx.now))
+            && self.take_chance(cx, turn.member_index)
     }
 
     pub fn note_record(&mut self, cx: &Context, epoch: Epoch, turn: &Turn) {
@@ -55,7 +70,8 @@ impl Laggards {
     /// Call it after the acknowledgements have been sent.
     pub fn hurry_durable(&mut self, cx: &mut Context, last: Epoch, sessions: &SessionTable) {
         while let Some((_, member_index, submitted)) = self.undurable.pop_front_if(|it| it.0 <= last) {
-            if self.when_durable.is_exceeded_by(cx.now.0 - submitted.0) {
+            if self.when_durable.is_exceeded_by(cx.now.0 - submitted.0) && self.take_chance(cx, member_index)
+            {
                 cx.outbox.hurry(sessions.id(member_index));
             }
         }
