@@ -39,7 +39,7 @@ fn main_job(change: impl FnOnce(&mut Setup)) -> Report {
     report
 }
 
-/// The names of the counts that exceed their bounds. Each bound is a tenth above what was counted, so lower it after a gain.
+/// The names of the counts that exceed their bounds. Each bound is at most a tenth above what was counted, so lower it after a gain.
 fn excesses(report: &Report) -> Vec<&'static str> {
     let bounds = [
         ("syncs", 0.073),
@@ -58,17 +58,9 @@ fn excesses(report: &Report) -> Vec<&'static str> {
 
 #[test]
 fn a_commit_of_the_main_job_stays_within_its_counts() {
-    let report = main_job(|setup| setup.settings.timing.hurries_laggards = false);
-    assert_eq!(excesses(&report), [""; 0], "{report}");
-    assert!(report.streams["plan"].latency_ms.p99.is_some_and(|ms| ms < 53.0), "{report}");
-}
-
-#[test]
-fn hurrying_its_laggards_takes_a_tenth_more_wakeups_and_cuts_its_p99() {
     let report = main_job(|_| {});
-    let wakeups = report.counters["wakeups"] as f64 / report.streams["plan"].committed as f64;
-    assert!(excesses(&report).iter().all(|&name| name != "syncs" && name != "bytes_written"), "{report}");
-    assert!(wakeups < 1.15 && report.streams["plan"].latency_ms.p99.is_some_and(|ms| ms < 46.5), "{report}");
+    assert_eq!(excesses(&report), [""; 0], "{report}");
+    assert!(report.streams["plan"].latency_ms.p99.is_some_and(|ms| ms < 46.5), "{report}");
 }
 
 #[test]
