@@ -32,6 +32,8 @@ pub(super) struct Pacing {
     awaited: Map<Ticket, u64>,
     /// Since when the next round has waited, and for how many turns at first.
     waiting: Option<(Time, u32)>,
+    /// Of an awaited turn.
+    last_end: Time,
 }
 
 struct Round {
@@ -63,6 +65,8 @@ impl Pacing {
         let (since, at_first) = *self.waiting.get_or_insert((cx.now, self.rounds[0].awaited));
         let done = LEAST_TURN * at_first.saturating_sub(self.rounds[0].awaited);
         let deadline = since + scales.patience + wait_queues.least_work().max(done) * PATIENCE / self.most as u32;
+        // Turns that end leave less work, but a round is not late while they still do.
+        let deadline = deadline.max(self.last_end + scales.work / 4);
         if cx.now < deadline {
             return Some(deadline);
         }
@@ -104,11 +108,12 @@ impl Pacing {
 
     pub fn await_only(&mut self, is_awaited: impl Fn(Ticket) -> bool) {
         let others = Vec::from_iter(self.awaited.keys().copied().filter(|&ticket| !is_awaited(ticket)));
-        others.into_iter().for_each(|ticket| self.turn_ended(ticket));
+        others.into_iter().for_each(|ticket| self.turn_ended(self.last_end, ticket));
     }
 
-    pub fn turn_ended(&mut self, ticket: Ticket) {
+    pub fn turn_ended(&mut self, now: Time, ticket: Ticket) {
         let Some(round) = self.awaited.remove(&ticket) else { return };
+        self.last_end = now;
         self.rounds[(round - self.first) as usize].awaited -= 1;
         while self.rounds.pop_front_if(|round| round.awaited == 0).is_some() {
             self.first += 1;
