@@ -116,6 +116,8 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Turns](turns.md) | What a record names, what a member caches, and how a handoff can fail |
 | [The tour in short legs](tour.md) | What a trace shows when the peak falls behind, and why rounds replaced the ring |
 | [Working off a backlog at the peak](peak-backlog.md) | Why the peak had a second stable state: legs that are paced apart, and a lobby |
+| [Laggards](laggards.md) | Serving the oldest ahead of the tick, and what did not shorten the tour |
+| [Standing queues](standing-queues.md) | Why overload with short deadlines lost half its work, and a window that shrinks |
 | [Rounds](rounds.md) | A scheduler that a backlog makes more efficient, harsh and crowded hosts, and a window that follows the latency |
 | [Discovery](discovery.md), [local conflicts](local-conflicts.md), [extensions](extensions.md), [crowds](crowds.md), [reading on](reading-on.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Snapshots](snapshots.md), [roll calls](roll-calls.md) | Readers that lock nothing, and sync nothing |

@@ -79,7 +79,7 @@ A hub could send a grant or an acknowledgement at once if its turn is among the 
 | **No hurrying, and a tick of 6.4 ms** | 36.5 / 48.9 | 0.92 |
 | Both for 15%, and a tick of 9; for 30%, and of 10 | 41.7 / 54.6; 42.8 / 56.3 | 0.80; 0.83 |
 
-For the same wake-ups a shorter tick does as well, so we did not build it.
+For the same wake-ups a shorter tick does as well, so we did not build it then. [Real processes said otherwise](laggards.md).
 
 ## Who must be heard
 A hub counted a member of a store only once it had heard from it since the epoch was whole. That keeps hubs that are cut off from acknowledging. But a quorum is 550 of 600, so it took most of a tick.
