@@ -64,7 +64,8 @@ impl Pacing {
         // Much work under way explains a long wait. So does the work that the round has done meanwhile.
         let (since, at_first) = *self.waiting.get_or_insert((cx.now, self.rounds[0].awaited));
         let done = LEAST_TURN * at_first.saturating_sub(self.rounds[0].awaited);
-        let deadline = since + scales.patience + wait_queues.least_work().max(done) * PATIENCE / self.most as u32;
+        let deadline =
+            since + scales.patience + wait_queues.least_work().max(done) * PATIENCE / self.most as u32;
         // Turns that end leave less work, but a round is not late while they still do.
         let deadline = deadline.max(self.last_end + scales.work / 4);
         if cx.now < deadline {
