@@ -1655,3 +1655,89 @@ None of these had been run when this was written. The first 2,000 run early, to 
 | `--arrivals` | 7210000350 | 100 | 7310000000 | 1,000 |
 
 Beside those, the last code gets 200 runs of `random::wear` from 7311000000, and 100 draws of `--stability` from 7312000000.
+
+### The early seeds
+At 46a7d4b4, 1,999 passed. **One never ended,** with `--handovers`: [bug 2460](bugs/2460-rival-scheduler-drops-runs-for-ever.md), which needs a rival scheduler, and is fixed.
+A seed took 0.2 to 1.6 s of a core, by its kind. One in a thousand draws 600 nodes, and none of these did.
+
+### The reproductions of earlier bugs
+Testers left scripts for 208 bugs, which are not in this repository. We ran the 211 in Python on 46a7d4b4. Three showed their bug:
+
+| Bug | Why |
+|---|---|
+| [88](bugs/88-wrong-cause-and-cure.md) | It is a known issue |
+| 834 | The script moves the clocks on, in place of waiting, and no clock ends a placeholder any more. When we had it wait, all were gone after 562 s |
+| 879 | Its children were frozen for 20 s, while the machine had no memory left and all stood still. We ran it again, and the six others that had no verdict then. None showed |
+
+These no longer fit the program. Each bug's file names further tests.
+
+| Bug | What has changed | In its place |
+|---|---|---|
+| 2 | `add` refuses such growth | `an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one` |
+| 3 | The same | `an_old_disk_waits_for_the_joiners_of_its_file` |
+| 4 | The same | `an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it` |
+| 85 | The rules for `add` | `a_member_that_the_file_still_calls_a_joiner_can_be_written_off` |
+| 806 | `remove` is refused with so few nodes up | `a_removed_node_does_not_help_a_member_that_missed_its_removal_to_start` |
+| 807 | The eviction that it waits for does not come | `an_evicted_node_that_boots_does_not_help_old_disks_to_start` |
+| 835 | A refused connection is closed | With a new connection, both scripts pass |
+| 838 | A `WATCH` that fails is answered `OK` | `a_watch_that_fails_spoils_no_block_of_the_next_user_of_its_connection` |
+| 850, 851, 852 | They speak the guests' protocol of format 29 | `a_hub_takes_no_bad_object_from_a_guest_and_no_write_to_its_own_keys`, and `api/bad_objects/tests.rs` |
+| 853 | The same | `a_guest_that_has_gone_holds_nobody_up_whatever_it_said_of_its_link` |
+| 855 | The same | `small_objects_take_a_guest_no_further_past_the_ceiling_than_large_ones` |
+| 860, one of two | The removal ends before it can be interrupted | `bug_860_power_cuts_within_a_rewrite_do_not_raise_its_peak` |
+| 880, one of two | Its cluster file is refused, and it is of lending, which is gone | `a_child_loses_what_is_withheld_and_nothing_that_has_since_taken_a_number` |
+
+These had no verdict for other reasons.
+
+| Bug | Why | In its place |
+|---|---|---|
+| 43 | It timed out on two busy cores | `making_the_reply_counts_toward_the_time_limit` |
+| 803, one of two | A write failed in its set-up. We did not trace that | Its other script, and `a_neighbours_record_changes_no_value` |
+| 809, 810 | They need User-Mode Linux | `a_write_outlasts_defragmenting_and_a_power_cut_though_fsync_commits_no_move`, `a_write_that_makes_a_segment_grow_outlasts_a_power_cut_though_its_files_syncs_flush_nothing` |
+| 887 | It needs 300 nodes, and met the lack of memory | `slow_handshakes_after_the_restart_of_a_rack_are_no_partition` |
+
+We did not run the 25 in Rust, which were written for the insides of 86b2857, nor the five checks by hand. The tests that their bugs name stand in for them.
+
+Twelve later scripts all passed at 46a7d4b4. They are of a Java client's close under TLS, lost last replies, shared disks, a hub that pauses, a storm of TLS callers, small writes beside large reads, memory as sizes change,
+Django's `clear()`, writes that were refused with room to spare (two), the pause of an `add`, and that of a rolling restart. We left the one that loads gigabytes to [the check of large data](spreading.md).
+
+### The histories before the last code
+These were optimized dev builds, or release builds with no link-time optimization, at a load of 60 to 120. All but the benchmark are throwaway scripts, each in a network namespace of its own.
+
+- *The ledger:* Redis clients count, append and write or delete a value in one script, and read the count with a value. Every reply must fit the final list, in real time too. At the end all nodes are killed, and a minority's directories erased.
+- *Streams:* seven Python guests add, follow, and work a group off, and some are killed. *Tables:* Python guests change and query their rows, undo alternatives, and compare each answer with a model. *Appends:* 48 connections send plain `XADD` in two databases, and some hang up.
+- *Mixed:* Rust and Python members and guests, and Redis clients, share keys. A checker looks for cycles.
+- *States:* one writer's steps determine the state. Backups begin during a flush, and an archive is restored to moments in flushes and in restores of one prefix.
+
+| Build | Nodes | Aimed at | Faults | Acknowledged | Verdict |
+|---|--:|---|--:|--:|---|
+| 46a7d4b4 | 48 | The lobby: bursts of 38,000, a fifth with short deadlines, in the benchmark. The logs show that it was used | 5 | 197,781 | Kept |
+| 46a7d4b4 | 5 | TLS and partial partitions | 7 | 5,239 | Kept. Our storm of callers had crashed |
+| 46a7d4b4 | 7 | The same with that storm on all four ports, stores, spreading and a memory limit | 6 | 2,560 | Kept. 3,526 were refused, and none of them applied |
+| ee666883 | 9 | Partial partitions, spreading, a memory limit and streams | 6 | 5,196 | Kept, with 13,425 entries |
+| 46a7d4b4 | 5 | Streams under TLS | 17 | 4,949 | Kept, with 27,801 entries |
+| 46a7d4b4, ee666883 | 7, 9 | Mixed, with stores, and partial, one-way and lossy links | 25 | 20,306 | Kept |
+| ee666883 | 5, 5 | Mixed, with very short timeouts; with values of up to 1 MB | 18 | 50,157 | Kept. Two long reads had 9 and 13 retries, during faults |
+| ee666883 | 7 | An upgrade from b3ee2c13, which was killed under load | 6 | 6,193 | Kept |
+| 254f6e77, b2de5c67 | 3, 5 | Tables and appends | 20 | 9,143 | Kept, with 11,319 changes of tables and 160,345 appends |
+| 46a7d4b4 | 3 | 18 states | 1 | 892 | **Failed** in 11: bug 2260. The six backups were right |
+| ee666883, db62271c, b2de5c67 | 3, 5, 3 | 46 states. The second run had a partial partition | 3 | 4,497 | Kept |
+
+The commit db62271c was 5328e243 with a first fix of 2460.
+
+**Full disks.** Each rack had an ext4 of its own, and the load was the ledger.
+
+| Nodes, disks | With | Verdict |
+|---|---|---|
+| 6, 256 MiB | Stores. Another program fills one disk | Kept |
+| 9, 160 MiB | Stores. It fills one disk or all, eleven times | Kept. Nodes stopped, and started again with room |
+| The same, earlier | | **Failed:** after the eighth, one store's three nodes did not start again. Our script erased the evidence. It looks like the next row |
+| 6, 128 MiB, twice | Stores and spreading. Harbor's own writes fill them | **Failed** twice: the fourth restart of one node stopped all. [Bug 1743](bugs/1743-restart-fills-disks-that-refuse-writes.md), which is wider than we knew |
+| The same, with 64 MiB to give back | | **Failed** at the second restart. With that room it started, and had lost nothing |
+| 6, 128 MiB; 6, 400 MiB | Stores, and no spreading | Kept, through 11 and 8 faults |
+| 6, 128 MiB | Neither | Kept, through 10 |
+| 6, 900 MiB | Stores and spreading, with 477 MiB of data | Every answer was right, and no node stopped. But it **failed** our limit of 50 s for catching up, twice. The first took 63 s |
+
+### What reading found
+Nothing. We read the changes to TLS, to the lines for large work, to backups in instalments, to restores of one prefix and to the logging of watched values, and most of spreading.
+Of what came after 46a7d4b4 we read the fixes of 2260, 2390, 2400, 1725, 1944 and 2430, the reason of a restore's view, the log's stretches, convoys, index changes that are put off, standing queues and laggards.
