@@ -747,3 +747,22 @@ A second reader [has judged these](promise-checks.md#with-handovers-spreading-an
 | `trap_8_...` | 200 bodies, for 80 | With fewer, none is still parked when the object leaves |
 | `a_storm_visits_each_member_...` | It expects a leg, and not a round that takes parked requests | Those are counted apart now |
 | The unit tests of the line and of legs | Two cases went | Rounds no longer hold a leg, and legs no longer end with a site |
+
+## A second reader on the last changes
+| Test | Verdict |
+|---|---|
+| `on_harsh_hosts_rounds_hold_a_peak_...` | **Weaker, and changed after it had failed.** Its seed holds 77%, where 85% was asked. That seed is an outlier: eight others, 5 to 12, held 86 to 103% at 46a7d4b4, so each passes the old form, and the mean may stand. But its other half holds by chance. Arrival order must stay under 60%, which seeds 1 to 4 do with 58%, and those eight do not with 64% |
+| `on_harsh_hosts_the_window_does_not_cap_the_rate` | Unchanged, but the code was tuned on its one seed, which holds 88% for 85. Of eleven others, ten pass |
+| `trap_8_...` | As strict. It has more bodies, makes the same demands, and fails unless the request climbs |
+| `a_busy_hub_sends_each_member_one_packet_a_tick_...` | **Weaker under the default,** which now may send two. That is the price of [laggards](laggards.md). With those off it has its old bound |
+| The p99 in `costs.rs`, the README's words, the simulator's client of tables, and the backup in instalments | Stricter |
+| 1944's, and the old directories | Stricter. One is no longer expected to fail, and the others open format 31 too |
+| `the_parts_of_a_dropped_collection_...`, for 1725's | It follows another fix than was proposed: the file may still have the parts. It demands what the bug was about, and that a live queue is whole |
+| The tests of `api/flush.rs`, and the salvage's test of a flush | They moved, or follow the stored form, and are as strict. The second also has a key of an earlier flush |
+| `tidy/tests/bugs.rs` | As strict for the known issues. The README need only name the grave ones, and count the rest |
+| `test_the_examples_run` | As strict. It ran the README's Python twice, and that has none now |
+| `writers_of_a_rising_key_are_seldom_run_again` | It came and went within the hour. Its successor counts trips, which is the cause, and no longer retries |
+| `kills/run.py`, and the unit test of the window's stretch | Their old cases are as strict |
+
+That reader made one change that nobody else has read. Five hunts in `planted.rs` passed on any failure, among them `acknowledging_before_the_recovery_point`. Each now names the checks that must catch its bug.
+In 900 seeds that bug was caught five times as writes of a view with no recovery point, which now count, and six times as a refusal or a stall, which do not. No random run showed it as a lost write. A story in `handover.rs` does.

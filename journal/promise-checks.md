@@ -1661,7 +1661,7 @@ At 46a7d4b4, 1,999 passed. **One never ended,** with `--handovers`: [bug 2460](b
 A seed took 0.2 to 1.6 s of a core, by its kind. One in a thousand draws 600 nodes, and none of these did.
 
 ### The reproductions of earlier bugs
-Testers left scripts for 208 bugs, which are not in this repository. We ran the 211 in Python on 46a7d4b4. Three showed their bug:
+Testers left scripts for 208 bugs, which are not in this repository. We ran the 227 in Python on 46a7d4b4. Three showed their bug:
 
 | Bug | Why |
 |---|---|
@@ -1677,8 +1677,9 @@ These no longer fit the program. Each bug's file names further tests.
 | 3 | The same | `an_old_disk_waits_for_the_joiners_of_its_file` |
 | 4 | The same | `an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it` |
 | 85 | The rules for `add` | `a_member_that_the_file_still_calls_a_joiner_can_be_written_off` |
+| 803, one of two | Its drive is so small that writes are refused | With a larger one it passes |
 | 806 | `remove` is refused with so few nodes up | `a_removed_node_does_not_help_a_member_that_missed_its_removal_to_start` |
-| 807 | The eviction that it waits for does not come | `an_evicted_node_that_boots_does_not_help_old_disks_to_start` |
+| 807 | Its `add` does not go through | `an_evicted_node_that_boots_does_not_help_old_disks_to_start` |
 | 835 | A refused connection is closed | With a new connection, both scripts pass |
 | 838 | A `WATCH` that fails is answered `OK` | `a_watch_that_fails_spoils_no_block_of_the_next_user_of_its_connection` |
 | 850, 851, 852 | They speak the guests' protocol of format 29 | `a_hub_takes_no_bad_object_from_a_guest_and_no_write_to_its_own_keys`, and `api/bad_objects/tests.rs` |
@@ -1692,7 +1693,6 @@ These had no verdict for other reasons.
 | Bug | Why | In its place |
 |---|---|---|
 | 43 | It timed out on two busy cores | `making_the_reply_counts_toward_the_time_limit` |
-| 803, one of two | A write failed in its set-up. We did not trace that | Its other script, and `a_neighbours_record_changes_no_value` |
 | 809, 810 | They need User-Mode Linux | `a_write_outlasts_defragmenting_and_a_power_cut_though_fsync_commits_no_move`, `a_write_that_makes_a_segment_grow_outlasts_a_power_cut_though_its_files_syncs_flush_nothing` |
 | 887 | It needs 300 nodes, and met the lack of memory | `slow_handshakes_after_the_restart_of_a_rack_are_no_partition` |
 
