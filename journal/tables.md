@@ -170,6 +170,7 @@ A body that fixes the time after such a change, with no further read, may still 
 | Before, with 100,000 rows | 0.23, 0.30, 0.43 |
 | After | 0.56, 0.59, 0.69 |
 | After, with 320,000 rows | **0.40, 0.48,** 0.57 |
+| The same, at a load of 35 to 70 | 0.53, 0.61, 0.50 |
 | One build, with this change on and off | 0.60 and 0.37; then 0.45 and 0.47 |
 
 **So a move is about at half, and not safely above it.** Three trips are the least, since the stacks name the row, and the row its leaves. Beside them it logs two leaves, and a queue's end of up to 8 KiB, which nobody drains here.
@@ -199,7 +200,7 @@ With 256 writers and 20,000 entries, retries for each insert went from 0.29, 0.1
 A handle that has never seen its map has no tally to keep, and still takes that trip.
 
 ### The import, and the library
-At a load of 70, the yard's 320,000 rows took 1.04 and 1.05 times as long as in Redis, and before these changes 1.02 and 1.11. At a load of 110 they took 1.04 to 1.38 times.
+At a load of 70, the yard's 320,000 rows took 1.04 and 1.05 times as long as in Redis, and before these changes 1.02 and 1.11. At a load of 110 they took 1.04 to 1.38 times, and at 35 to 70 they took 1.18, 1.11 and 0.94.
 Python's thread worked for 3.8 of 8.3 s, and waited for the rest: each batch follows the last, through six processes that wait for a core, where Redis has two. Batches in flight [had lost](#loads).
 
 In the library, with 200,000 rows, inserts ran at 0.36 and 0.37 of plain keys with no retry, and changes of another field at 0.89. A range of 100 took 0.9 ms, and 3.1 at p99.
@@ -229,6 +230,7 @@ Redis's bodies are left out, for their memory is the node's.
 A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. A true one needs 64 MiB of values, so in one random run of 19 a reader becomes long at its first discovery. Those catch that bug too.
 
 A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
+The homes still walk all objects. So ten keys of 100,000 take about a tenth of the time that all of them take: at a load of 35 to 80, four runs of seven were just over that, as with 59 ms against 511.
 
 Python's `snapshot` has the items of collections. Their parts do not have the prefix, and a snapshot cannot be walked twice. So it tries a filtered walk, and holds back up to 16 MiB of it. If that meets a large collection, or has more, it begins again with no filter.
 
