@@ -230,7 +230,7 @@ Redis's bodies are left out, for their memory is the node's.
 A story ends the view in the midst of such a read, and catches the planted bug of going on in a new snapshot. A true one needs 64 MiB of values, so in one random run of 19 a reader becomes long at its first discovery. Those catch that bug too.
 
 A scan by prefix is filtered at the homes, by a function that the library gives the core. Each page looks at as many objects as before, so no poll takes longer.
-The homes still walk all objects. So ten keys of 100,000 take about a tenth of the time that all of them take: at a load of 35 to 80, four runs of seven were just over that, as with 59 ms against 511.
+The homes still walk all objects. So ten keys of 100,000 take about a tenth of the time that all of them take: at a load of 35 to 80, three runs of five were just over that, as with 59 ms against 511.
 
 Python's `snapshot` has the items of collections. Their parts do not have the prefix, and a snapshot cannot be walked twice. So it tries a filtered walk, and holds back up to 16 MiB of it. If that meets a large collection, or has more, it begins again with no filter.
 
