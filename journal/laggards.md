@@ -4,7 +4,7 @@
 1. A hub hurries the grants and acknowledgements of its oldest fifth, the *laggards* (`hub/turns/laggards.rs`). It does so once in a tick for each member, and not at all once the pacer's stretch is 2.
 2. Members are served at six looks of the eight: not at the exchange, nor just before it.
 3. The tick is at its longest from 80% busy, for 84, and whenever thousands wait at the root of a machine that is 62% busy.
-4. The tour has four legs out, for five.
+4. The tour has four legs out, for five, on one machine. Between machines it keeps five: on 24 simulated ones four raised the peak's p99 from 86 ms to 111 on quiet hosts, and from 343 to 458 on uneven ones.
 
 ## The problem
 The flat job had a p99 of 51 to 52 ms, for a target of 50, and the peak 72 to 74.

@@ -280,6 +280,8 @@ pub struct Limits {
     pub line: usize,
     /// A round is waited for so many times as long as a full wait queue takes, before its turns are late.
     pub round_patience: u32,
+    /// Legs of the tour that may be unfinished. With fewer it waits for its turns' other objects, and with more it keeps those from others.
+    pub legs: usize,
     /// Objects that one member caches.
     pub cached_objects: usize,
     /// Bytes of idle objects and copies that one hub holds before some are sent home.
@@ -365,7 +367,7 @@ impl Limits {
     /// `journal/twelve-machines.md` has the measurements.
     pub fn fit_rounds_to(&mut self, nodes: usize, neighbours: usize) {
         if neighbours < nodes {
-            (self.line, self.round_patience) = (24_000, 3);
+            (self.line, self.round_patience, self.legs) = (24_000, 3, 5);
         }
     }
 
@@ -398,6 +400,7 @@ impl Default for Limits {
             window: 600,
             line: 8000,
             round_patience: 1,
+            legs: 4,
             cached_objects: 50_000,
             resting_bytes: 256 << 20,
             table_bytes: 400 << 20,
