@@ -55,3 +55,6 @@ Within a second of each start, the command, a node or all nodes were killed, or 
 
 ## Not tried
 Power cuts, as distinct from killing all nodes. A guest's seat after all disks are put back, of which we only read the tests. The salvage's new cases on real disks.
+
+## Tables' later entries, and convoys
+A later reading, again by somebody who wrote neither, took [the entries that a run puts off](tables.md) and [the convoys of `XADD`](streams.md#convoys). It found one loss, [bug 2500](bugs/2500-writers-of-a-table-undo-each-others-entries.md), which is fixed.

@@ -293,10 +293,14 @@ impl RawMap {
         let (Shape::Plain, Holding::Large(_)) = (self.0.shape, &self.root().content) else { return Ok(None) };
         let Some(path) = self.0.guess(place) else { return Ok(None) };
         let id = self.0.part(path.leaf);
-        let leaf = parts.peek_part(id, mode)?.map(Node::parse).transpose()?;
-        let Some(leaf) = leaf.filter(|leaf| leaf.is_leaf() && fits(leaf)) else { return Ok(None) };
-        parts.part(id, mode)?;
-        Ok(Some((path, leaf)))
+        let fitting = |bytes: Option<Bytes>| {
+            bytes.map(Node::parse).transpose().map(|leaf| leaf.filter(|leaf| leaf.is_leaf() && fits(leaf)))
+        };
+        if fitting(parts.peek_part(id, mode)?)?.is_none() {
+            return Ok(None);
+        }
+        // To read it may take a trip, during which others may write it.
+        Ok(fitting(parts.part(id, mode)?)?.map(|leaf| (path, leaf)))
     }
 
     /// Answers a short range from one leaf, or from two that adjoin, if the hints lead to them.

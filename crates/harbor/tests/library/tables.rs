@@ -410,3 +410,33 @@ fn a_body_sees_the_entries_that_it_has_put_off_and_takes_them_back_with_its_rows
     }
     must_agree(node, "by block", |row| (row.block.clone(), row.departure));
 }
+
+/// Eight writers on three nodes each run `body` 60 times, with a number that no other run has.
+fn crowd(cluster: &Cluster, body: impl Fn(&mut Tx, u32) -> Result<()> + Clone + Send + Sync + 'static) {
+    std::thread::scope(|scope| {
+        for writer in 0..8 {
+            let (node, body) = (&cluster.nodes[writer as usize % 3], body.clone());
+            scope.spawn(move || {
+                for number in 60 * writer..60 * (writer + 1) {
+                    let body = body.clone();
+                    node.atomically(move |tx| body(tx, number)).unwrap();
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn bug_2500_writers_that_put_entries_off_lose_none_of_the_others() {
+    let (cluster, yard) = (Cluster::start(3, |_, _| {}), Yard::new("yard"));
+    let node = &cluster.nodes[0];
+    on(node, &yard, |yard, tx| yard.extend(tx, (0..2000).map(|n| (1000 * n, container(n))))).unwrap();
+    let shared = yard.clone();
+    crowd(&cluster, move |tx, number| {
+        [1 + number, 1_900_001 + number].into_iter().try_for_each(|key| {
+            assert_eq!(shared.get_for_update(tx, &key)?, None);
+            shared.insert(tx, &key, &container(key)).map(drop)
+        })
+    });
+    assert_eq!(on(node, &yard, |yard, tx| yard.range(..).count(tx)).unwrap(), 2000 + 2 * 480);
+}
