@@ -18,4 +18,7 @@ But Python's mailbox (an eventfd) could still take a closed stream's number. Tha
 So could a Redis or HTTP client's socket: [bug 265](265-client-becomes-stderr.md).
 The mailbox's mend held for another tester, in seven ways of closing the streams.
 
+Much later the first test failed once, on a busy machine: the outer marks became descriptor 0. The streams were filled before that file was written and synced, and it was opened only afterwards.
+A node's files are now moved away if they get such a number, and a unit test closes a stream at just that moment. A line that is printed in the instant before the move could still reach the file.
+
 **Cost.** Three system calls for each file and link. A program that closes a stream while a node runs may find it open again.

@@ -6,7 +6,7 @@
 //! A copy of the folder above takes what lies beside the directory too. So the kept marks have a *spare* in the user's own
 //! folder. No commit waits for that disk's sync: the page cache outlasts a kill, and [`OuterMarks::sync_spare`] follows.
 
-use crate::os::{Syncs, fill_standard_streams, sync_all, write_private};
+use crate::os::{Syncs, open_apart, sync_all, write_private};
 use harbor_core::disk::{ALIGN, Op, SECTOR};
 use parking_lot::Mutex;
 use rustix::process::geteuid;
@@ -187,19 +187,15 @@ impl OuterMarks {
         let named = spare.file.take().filter(|file| file.metadata().is_ok_and(|it| it.nlink() > 0));
         spare.is_new |= named.is_none();
         let create = || {
-            fill_standard_streams();
             _ = DirBuilder::new().mode(0o700).create(&self.refuge);
             if !self.has_refuge() {
                 return Err(io::Error::other("its folder cannot be made, or is another user's"));
             }
             tracing::info!("a note of how far the log has gone is kept in {}", place.display());
-            fs::File::options()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .mode(0o600)
-                .open(&place)
-                .map(Arc::new)
+            open_apart(|| {
+                fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(&place)
+            })
+            .map(Arc::new)
         };
         match named.map_or_else(create, Ok).and_then(|file| file.write_all_at(marks, 0).map(|()| file)) {
             Ok(file) => (spare.file, spare.is_unsynced) = (Some(file), true),
@@ -235,8 +231,7 @@ impl OuterMarks {
         {
             return;
         }
-        fill_standard_streams();
-        let open = |place| Ok((fs::File::options().write(true).open(&place)?, place));
+        let open = |place| Ok((open_apart(|| fs::File::options().write(true).open(&place))?, place));
         match self.put(KEPT_MARKS, marks).and_then(open) {
             Ok((file, place)) => {
                 let syncs = Syncs::of(&file);

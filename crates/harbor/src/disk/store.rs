@@ -153,7 +153,7 @@ impl Store {
     /// Writes that file afresh. Only a start reads it, so nobody would see it rot. The bytes are the same, so neither a torn
     /// write nor another member's does any harm.
     pub(super) fn refresh_identity(&self) -> io::Result<()> {
-        let file = fs::File::options().write(true).open(self.path.join(IDENTITY))?;
+        let file = crate::os::open_apart(|| fs::File::options().write(true).open(self.path.join(IDENTITY)))?;
         file.write_all_at(self.identity.as_bytes(), 0)?;
         file.set_len(self.identity.len() as u64).and_then(|()| file.sync_all())
     }
@@ -292,7 +292,8 @@ impl Store {
     }
 
     fn open_with(&self, file: StoreFile, flags: OFlags) -> io::Result<fs::File> {
-        Ok(rustix::fs::open(self.path_of(file), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+        let (path, mode) = (self.path_of(file), Mode::RUSR | Mode::WUSR);
+        crate::os::open_apart(|| Ok(rustix::fs::open(path, flags | OFlags::CLOEXEC, mode)?.into()))
     }
 
     fn sync(&self, file: StoreFile, handle: &mut Handle) -> io::Result<()> {

@@ -42,6 +42,7 @@ pub use queued_stderr::QueuedStderr;
 pub(crate) use resolver::Resolver;
 pub(crate) use ring::{RingReader, RingWatch, RingWriter};
 pub use standard_streams::fill_standard_streams;
+pub(crate) use standard_streams::open_apart;
 pub(crate) use syncs::{Syncs, may_be_on_ext4, sync_all, touch};
 pub(crate) use system_calls::{count_system_call, note_count_of_system_calls, system_calls};
 pub(crate) use thread::{Activity, OsThread};

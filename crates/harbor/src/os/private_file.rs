@@ -35,6 +35,7 @@ pub(crate) fn is_file_or_draft(found: &str, name: &str) -> bool {
 
 /// If this creates the file, only its owner may read it.
 pub(crate) fn open_in(folder: &File, name: impl AsRef<OsStr>, flags: OFlags) -> io::Result<File> {
-    super::fill_standard_streams();
-    Ok(openat(folder, name.as_ref(), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+    super::open_apart(|| {
+        Ok(openat(folder, name.as_ref(), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+    })
 }
