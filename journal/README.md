@@ -198,6 +198,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The library's front](library.md), [typed values](typed-values.md), [the envelope](envelope.md) | The Rust interface, types that change, and keys that Rust and Redis share |
 | [Guests](guests.md) | Transactions from any process: seats that need no Raft, and a hub that trusts nothing |
 | [Spreading](spreading.md) | Large data splits where it lies, and is dealt out over the members |
+| [Ten gigabytes](large-data.md) | No write and no planned change of view walks the log |
 | [The thin table](thin-table.md) | Small values lie packed, in parts that split |
 | [The memory limit](memory-limit.md) | Workers go on in a full cluster, and waste takes no room |
 | [One state and one time](one-time.md) | How a run, a snapshot and a listing judge expiry |

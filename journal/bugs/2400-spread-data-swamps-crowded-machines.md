@@ -30,7 +30,7 @@ Our wrong guess was that the repeated calls were the cause. The patch gained not
 The intervals, and the limit of 16 epochs under way, allow for about as many such packets as members. With 25 hubs on 56 nodes, 16 epochs are 10,000 packets, and a queue that is longer than the timeout.
 
 It needed no short timeout either. From 9 to 25 members, every holder of a role [is made a hub](../small-clusters.md), standbys too. With spread data that was every member, which the design had rejected.
-So under defaults, and with a light load, a commit took 8 to 40 times as long once the data had spread.
+So under defaults, and with a light load, a commit on three machines took 11 to 41 times as long once the data had spread.
 
 **Fix.** The standbys of spread data are no hubs. And its hubs have only so many epochs or roll calls under way as make 16 packets for each member, and two at least (`View::epochs_in_flight`).
 A slow cluster then has fewer and larger epochs, at once. Neither rule touches data that is not spread, such as the main job's.
