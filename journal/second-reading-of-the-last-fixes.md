@@ -58,3 +58,13 @@ Power cuts, as distinct from killing all nodes. A guest's seat after all disks a
 
 ## Tables' later entries, and convoys
 A later reading, again by somebody who wrote neither, took [the entries that a run puts off](tables.md) and [the convoys of `XADD`](streams.md#convoys). It found one loss, [bug 2500](bugs/2500-writers-of-a-table-undo-each-others-entries.md), which is fixed.
+Three nodes ran as processes on loopback. A fault was a kill of one node, or a pause. For the convoys it was also a kill of all, or a pause of two.
+
+| Tried | Verdict |
+|---|---|
+| Eight writers that each read two keys and add their rows, in a table with no index | 93 of 960 rows were in no range. After the fix, none |
+| Random bodies of Python guests on three tables and a map, with `or_else`, caught duplicates, `extend`, and reads of their own rows through an index. Beside them an index was built and dropped. `TABLE.*` commands came in pipelines, blocks and failing scripts, some with bad JSON | Before the fix, an even mix missed the loss in 15 s. One that favoured the table with no index showed it 32 times. After the fix, 23,011 bodies with 24 faults left each index and the map's sum right |
+| 60 clients that append to one key in two databases, with 33 faults. Some may only read, send bad commands, pipeline, use `ONCE`, hang up at once or time out | Right. Each of 438,850 acknowledged entries was there once, under its id, in its database and in the order of real time. No refused one was there. No reply was `TRYAGAIN` or `UNKNOWN`, so only the unit tests cover those |
+| The same with nine `FLUSHDB`s, and at the memory limit | Right, in 114,864 and 1,980 acknowledged entries. None of 53,522 that got `OOM` was stored |
+
+Only read: procedures, a body that sleeps in `retry`, and the feed. The Redis port puts no entries off, only splits.
