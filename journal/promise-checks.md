@@ -1635,7 +1635,8 @@ That has the code of 243c3007, on which the last two histories ran. The audit ke
 A run on 7 with `--large 1` (seed 897127) has **no verdict:** our limit of 330 s ended it before its check. Its rolling restart was slow, since each node took 17 to 26 s to get its tables back.
 
 ## The last check of the round
-10 January 2027, for 46a7d4b4 and all that came after it.
+10 January 2027, for 46a7d4b4 and all that came after it. The last code is bcdfe1df. **On that, no history had a lost write or a wrong answer.** Eight of 20,000 seeds failed, and one audit: all for time or for space.
+One loss came and went within the hour, and [this check missed it](#what-reading-found).
 
 ### The seeds, written down beforehand
 None of these had been run when this was written. The first 2,000 run early, to find trouble while it can be fixed. The other 20,000 run once, on the last code.
@@ -1692,7 +1693,7 @@ These had no verdict for other reasons.
 
 | Bug | Why | In its place |
 |---|---|---|
-| 43 | It timed out on two busy cores | `making_the_reply_counts_toward_the_time_limit` |
+| 43 | Its 48 scripts on two cores outlast its wait of 10 s | With 60 s it passes, on c553d234 |
 | 809, 810 | They need User-Mode Linux | `a_write_outlasts_defragmenting_and_a_power_cut_though_fsync_commits_no_move`, `a_write_that_makes_a_segment_grow_outlasts_a_power_cut_though_its_files_syncs_flush_nothing` |
 | 887 | It needs 300 nodes, and met the lack of memory | `slow_handshakes_after_the_restart_of_a_rack_are_no_partition` |
 
@@ -1739,5 +1740,74 @@ The commit db62271c was 5328e243 with a first fix of 2460.
 | 6, 900 MiB | Stores and spreading, with 477 MiB of data | Every answer was right, and no node stopped. But it **failed** our limit of 50 s for catching up, twice. The first took 63 s |
 
 ### What reading found
-Nothing. We read the changes to TLS, to the lines for large work, to backups in instalments, to restores of one prefix and to the logging of watched values, and most of spreading.
+Nothing, and that was wrong. Another reader found [bug 2500](bugs/2500-writers-of-a-table-undo-each-others-entries.md) in the index changes that are put off, which we had read and passed.
+Our history of tables had passed it too, since all its tables had two indexes, and it never listed the rows by key. With no index and that check it fails at 239dd9ef, and passes with the fix.
+
+We read the changes to TLS, to the lines for large work, to backups in instalments, to restores of one prefix and to the logging of watched values, and most of spreading.
 Of what came after 46a7d4b4 we read the fixes of 2260, 2390, 2400, 1725, 1944 and 2430, the reason of a restore's view, the log's stretches, convoys, index changes that are put off, standing queues and laggards.
+
+### The 20,000 seeds
+They ran on a release build with no link-time optimization, and took 5.8 hours of a core. Eleven drew 600 nodes. **19,992 passed.** No failure was a loss or a wrong answer.
+The build was c553d234, which differs from the last code only in how the real driver opens files. The 5,782 that had begun before the fix of 2500 ran again on it, with the same verdicts.
+
+| Seed | Failure | At 46a7d4b4 | Why |
+|---|---|---|---|
+| 7301001084, `--handovers` | A script got the error of the time limit | Not run | That limit was 175 ms, and the script slept for its time: [bug 2050](bugs/2050-script-outwaits-a-short-time-limit.md) |
+| 7307000490, `--feed` | The log was over its budget | Fails | [Bug 2461](bugs/2461-log-is-not-trimmed-after-hung-homes.md), which is new |
+| 7306000984 and 7306001156, `--resizing` | The same | Fails; passes | The log's start lagged after changes of members. **Not traced,** and filed with 2461 |
+| 7307000792, `--feed`; 7302000650, `--long-partitions` | No transaction ended for too long, with over 200 open | Both fail | The scheduler was `naive`, which promises no end. With `rounds` the first passes, and the second had no verdict in three minutes. We did not read their traces |
+| 7307001069, `--feed` | The same, with two open and no fault | Fails | A window of 2.6 KB kept the only link full all through the run, and one fetch took 6 s. Work was still moving. The scheduler was `fifo`, and with `rounds` it passes |
+| 7307001447, `--feed` | The last snapshot did not end in time | Passes | A window of 2.7 KB, a round trip of 73 ms, and eleven hubs. We think that it was only slow, but **did not trace it** |
+
+All 200 runs of `wear` passed. Of the 100 draws of `--stability`, 12 failed, and 5 of those collapsed. None was wrong, and all 12 fail at 46a7d4b4 too: [bug 73](bugs/73-long-waits-after-a-disturbance.md).
+
+### The histories on the last code
+These were optimized dev builds, at a load of 30 to 300. Between the two builds came only the fixes of 2500 and 229.
+
+| Run | Nodes | Acknowledged at 239dd9ef | At bcdfe1df | Verdict |
+|---|--:|--:|--:|---|
+| The audit, `--hard`, with the library, loads and rude clients | 5 | 45,189 | 39,308 | **Failed** its 12 s at first: [bug 2462](bugs/2462-slow-script-waits-out-a-hung-disk.md). Kept on the last, with another seed |
+| ... with eight hung disks, to repeat that | 5 | | 32,900 | **Failed** the same way, once |
+| The audit's usual episodes, with streams, queues and collections | 5; 4 | 204,595 | 166,030 | Kept |
+| ... with stores, a tick, guests and a mirror | 12 | 76,326 | 112,914 | Kept |
+| ... with a tick, and a stand-in | 24 | 52,866 | | Kept |
+| The lobby, in a release build | 48 | 206,064 | | Kept |
+| Mixed, with stores and every fault | 9 | 22,567 | 19,921 | Kept |
+| Mixed, with very short timeouts | 5 | 35,745 | 25,589 | Kept. On the last, nine bodies had over 8 retries, all during faults |
+| Mixed, with bursts of thousands | 12 | 19,169 | | Kept |
+| TLS with a storm of callers, partial partitions, stores, spreading, a memory limit and streams | 7 | 12,053 | 6,655 | Kept |
+| Tables with no index, and with one | 3 | 12,673 | 24,839 | **Failed** at first: bug 2500. Kept on the last |
+| Tables, appends and streams, with partitions | 5 | No verdict | 4,179 in the ledger | Kept, with 7,008 changes of tables, 102,339 appends and 49,674 entries. Our script had crashed the first time |
+| States, beside a partial partition | 5 | 18 states | 14 | Kept. A last `FLUSHALL` left no part behind |
+| An upgrade from b3ee2c13, which was killed under load | 7 | 11,858 | 8,215 | Kept |
+| Full disks with stores | 6 | 1,771 | | Kept |
+| ... and spreading | 6 | 1,298 | | **Failed** as before: bug 1743. With room it had everything |
+
+The 86 scripts of 74 earlier losses and wrong answers ran again, on c553d234, with the results of 46a7d4b4. That of 824 at first had no verdict, since its client fell behind, and passed on a quieter machine.
+
+**Older data and programs,** at bcdfe1df.
+- All 22 stored clusters of formats 26 to 30 gave their manifests' answers: at the first start, after a kill, and from a backup in another cluster. The five stored backups were restored. We left their typed values to `old_directories.rs`.
+- Of b3ee2c13, the 6 Rust examples of its README and guides ran unchanged, and the 22 of its rustdoc. So did its README's Redis example, its three Redis programs in Python, and its port in both languages.
+  Its Python tests, which run its documents' examples, gave 250 passes and the one expected failure. We gave one fragment of a guide its `use` and its end. We did not run its Java example.
+
+**On separate machines,** at the main job's rate, [another of us cut the power](twelve-machines.md#power-cuts) of one machine, five and all twelve, and [cut a site off](twelve-machines.md#a-site-that-is-cut-off). We read the method, and ran none of it.
+Every history verified, one with 14.2 million transactions. Three things weaken that. The build was patched to send the log through the page cache, since those cuts keep direct writes, so the usual path was not what lost its power.
+Each cut was made once or twice. And *verified* is not *served*: when five machines were cut, 770,000 transactions of the others were given up at their deadlines.
+
+### The verdicts
+The ids are those of [the list](promises-list.md). *Held* means only that no run showed a breach.
+
+| Verdict | Ids |
+|---|---|
+| Held in these histories | B1 to B4, B9, B10; D1, D3, D4, D6, D10, D12, D16 to D18, D21, D23, D24, D28, D32, D33, D35, D37, D38, D40, D46, D48, D54 to D57, D60, D61, D64, D81; G1, G2; S1, S3, H1, H4, K1, E1, E2, A1 to A4, T1, T2, X1, X2, U1, U2 |
+| Held on twelve machines, and in two reproductions | D2 |
+| Held on 48 nodes, at 1.6 links a move, and with a paused minority that held 16,500 objects | B7, B8 |
+| No history was aimed at them. The testers' scripts and b3ee2c13's tests touch most, and showed no breach | D7, D14, D15, D19, D25, D27, D29, D31, D39, D43, D45, D58, D59, D63, D66 to D68, D70, D71, D73, D75 to D79, D82; N2 to N4; G3 to G5; H2, K2 |
+| Not checked, and left to the project's tests | D50, D72, D80, T3 |
+| **Broken here** | D9 and S2, by 1743. D47's 8 s on a running node, by 2462. D51, by 2050. D5, by 88 |
+| **Broken by known issues** that these runs did not meet, and otherwise held | B5 and D44 (72, 73, 901, 1218, 1610, 1764, 1965); B6 (1631); D8 (1557); D11 (1081, 1945); D20 and D41 (102, 332); D22 and D26 (1553, 1621); D30 (1559, 1762); D34 (233); D42 (1217); D49 (131, 1622, 1625); D52 (171); D53 (1219); D69 and H3 (1228); D74 (1651); N1 (1316); G6 (1970); H5 (1971, 1985) |
+| Withdrawn, or replaced | D13, D36, D62, L1. Of D65 only U1 is left |
+
+[Bug 1557](bugs/1557-disks-that-look-sound.md) also limits B1 and B10, where disks are put back in a way that no design can notice.
+
+**Not tried by this check:** over 48 processes, the main job's rate, several machines, data of over 500 MiB, power cuts beyond the reproductions, and a salvage.

@@ -26,4 +26,6 @@
 
 **One more, in the simulator.** On seed 52051381 of `--hung-disks`, nothing committed for 23 s after two disks had hung. A home was still rebuilding its shard, and reads were still moving, through a window of 2,256 bytes. It may be [the judge's mistake about tiny windows](../simulator-bugs.md#the-last-campaigns), but we did not run it on. 56840c1c fails it too.
 
+Seeds 7307001069 and 7307001447 of `--feed` [may be the same](../promise-checks.md#the-20000-seeds), with windows of under 3 KB.
+
 **Test.** `the_majority_commits_while_a_home_rebuilds_through_a_tiny_window` in `crates/sim/tests/random.rs` runs that seed, and is expected to fail. None of the others can be made to show.

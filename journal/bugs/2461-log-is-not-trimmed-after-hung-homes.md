@@ -9,4 +9,6 @@ The next view rebuilds a shard, and then has no writes for 2.5 s. A sound member
 
 **Cause,** by the trace alone. A log of that size should get epochs of its own, for a checkpoint, but not while a table is of unknown size. A home tells its size only as it closes an epoch, and the last one was closed during the rebuild.
 
-**Test.** None. The seed repeats it.
+**Two more seeds** end over the budget, with `--resizing`, spread data and the same tiny segments: 7306000984 and 7306001156. There the log's start lags by 125 and 210 epochs, under load, just after changes of members. We did not trace why.
+
+**Test.** None. The seeds repeat it.

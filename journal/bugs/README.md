@@ -770,4 +770,5 @@ At e4d223f it was busy during the first two.
 | [2430](2430-import-keeps-doubtful-numbers-as-text.md) | With no type to go by, an import stores some numbers of a column as text | fixed |
 | [2460](2460-rival-scheduler-drops-runs-for-ever.md) | Under a rival scheduler, a body that lacks room may be run for ever | fixed |
 | [2461](2461-log-is-not-trimmed-after-hung-homes.md) | After the disks of all homes have hung, an idle cluster leaves its log untrimmed | open |
+| [2462](2462-slow-script-waits-out-a-hung-disk.md) | A slow script on a sound node may wait until another's disk no longer hangs | open |
 | [2500](2500-writers-of-a-table-undo-each-others-entries.md) | Writers of a table undo each other's entries | fixed |
