@@ -58,7 +58,7 @@ The lobby bounds only those that wait for a round, so requests that meet nobody 
 
 ## The constants
 162 further draws, of the design as built, with nothing stolen. Behind a backlog all but one of 54 committed 160k to 186k. A tour from 250 writes a second left 19,000 fewer waiting than one from 100, so it now begins at 200, for 150. The line's size mattered little between 1,500 and 8,000.
-It was first 3,000. On [twelve machines](twelve-machines.md), one of which lost 60% of its time, the peak then committed about 50k where the floor held. We suppose that few rounds a second times a short line capped it, as a narrow window does. So it is 8,000, **which has not run there.**
+It was first 3,000. On [twelve machines](twelve-machines.md), one of which lost 60% of its time, the peak then committed about 50k where the floor held. We suppose that few rounds a second times a short line capped it, as a narrow window does. So it is 8,000, and [between machines 24,000](twelve-machines.md#what-stops-the-peak).
 
 The median p99 at the full rate, with no backlog:
 

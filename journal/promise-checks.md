@@ -1793,6 +1793,7 @@ The 86 scripts of 74 earlier losses and wrong answers ran again, on c553d234, wi
 **On separate machines,** at the main job's rate, [another of us cut the power](twelve-machines.md#power-cuts) of one machine, five and all twelve, and [cut a site off](twelve-machines.md#a-site-that-is-cut-off). We read the method, and ran none of it.
 Every history verified, one with 14.2 million transactions. Three things weaken that. The build was patched to send the log through the page cache, since those cuts keep direct writes, so the usual path was not what lost its power.
 Each cut was made once or twice. And *verified* is not *served*: when five machines were cut, 770,000 transactions of the others were given up at their deadlines.
+The same cuts [verified again at 239dd9ef](twelve-machines.md#a-second-set-at-239dd9ef), and so did one in which all nodes first froze at one instant. Only that kind lost data in a build without the log's syncs. Their author added these lines.
 
 ### The verdicts
 The ids are those of [the list](promises-list.md). *Held* means only that no run showed a breach.

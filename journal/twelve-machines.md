@@ -7,6 +7,7 @@
 - On many machines each rack keeps a hub. We [built twelve, and took them back](#the-last-set). **Their number does not follow the load.**
 
 That takes a commit from about 225 µs to 160, and [the waits are no better](#the-last-set). **Every target for twelve machines is missed,** on hosts of which the worst took half of its machine's time. We had no quiet set, and so did not try twice the rate.
+[Two later sets](#before-the-release) have the released code, real power cuts, and what stops the peak.
 
 ## The questions
 One machine cannot answer these. Its packets cost a fifth as much, it has one clock, and all its nodes stall together.
@@ -196,3 +197,49 @@ Each of a million waiting transactions then needed a second turn, and all of the
 The price is that a leader elected just after such a view does not know of the dead links, and may need one more view.
 
 We first thought of letting a waiting transaction skip the marker once a later one had found none. But it may hold a snapshot from the midst of the restore.
+
+### A second set, at 239dd9ef
+It was much worse: the median host lost 8 to 26% of its time, and the worst 36 to 58%. After the first round we replaced the two that had been worst throughout, once each. Others then took their place.
+These are release builds with the longer line and the patience, and with [laggards](laggards.md) and [standing queues](standing-queues.md). Harbor ran for 20 s, and the floor for 8.
+
+| Waits, or given up. Brackets have the worst host's stolen percent | First round | Second | Third |
+|---|--:|--:|--:|
+| The floor, flat | 102 / 398 (54) | 78 / 246 (50) | 87 / 466 (50) |
+| `shift-change` | 592 / 4,351 (57) | **84 / 200** (36) | **12%** (50) |
+| The floor, peak | 239 / 574 (57) | 402 / 1,513 (58) | 146 / 748 (38) |
+| `shift-peak` | **23%** (58) | **26%,** and a view change (39) | **26%** (42) |
+| b3ee2c13, flat, for 12 s | | | 40%, and two view changes (68) |
+
+**So the targets for twelve machines are missed.** Harbor needs twice the floor's processor time, and falls behind on hosts where the floor only slows. The peak committed about 85,000 a second, with the machines two thirds idle.
+The two sets' hosts differ too much to show what the changes between them gained or cost. **The line of 24,000 and the patience have not been timed apart on real machines as they landed.**
+We did not try twice the rate, since these hosts did not hold the usual one, and the first set's time had run out.
+
+Both runs of `roles-fail.toml` were seconds behind before their first fault, so **they do not show what a failover costs.** They verified, with one view for each fault.
+The killed hub was back 1.0 s after its start on the flat job, and 2.5 s at the peak, where it [had taken 15](store-failover.md#still-weak). We changed nothing for that: most likely [the tighter rule](repair.md#the-rules) on what a member owes did it.
+The paused root was back after 0.8 and 7.8 s. The runs gave up 0.8% and 42%.
+
+| With the log in the page cache, or a cut network | Verified | What it cost |
+|---|--:|---|
+| The three cuts of the first set, in 80 s | 6.6 million | One machine: a pause of 2.4 s, and back after 3.6. Five: under 25,000 commits a second for 16 s, and 1.7 million gave up. All: back after 9 to 15 s |
+| All nodes freeze at one instant, 34 s in, and then all lose power | 5.8 million | Back after 9 s |
+| A site is cut off for 5 s | 5.8 million | The majority served after 1.2 s, and all 4 s after the heal. 11% gave up |
+
+The cut-off made no view around dead links this time. But the power cuts did, behind a like backlog, and only one node's transactions looked for the marker, where all 600 nodes' had.
+
+**Do these cuts test anything?** We ran a build that skips the log's syncs, and it took three tries to lose data.
+
+| The control | |
+|---|---|
+| All lose power, 4 s in | It verified. The machines go over about 0.6 s, and commits stop with the first few |
+| All freeze at one instant first, 9 s in | It verified. No machine had over 2.4 MB unsynced. We suppose that the log was still growing, and each new segment syncs the whole file system |
+| The same, 29 s in | **All 600 disks were found damaged, and the cluster refused to serve.** Machines had 1.6 to 8 MB unsynced |
+
+The run that froze with its syncs on had that same plan, and 0.1 to 0.6 MB unsynced. So it is the one that shows the syncs to be in place. The staggered cuts show recovery from torn and uneven disks, and may have dropped little that mattered.
+No cut was made with direct writes, which these machines keep whether or not they are synced.
+
+### Still weak
+- Behind a backlog the peak is bound by its chain of hops, and each hop that touches a stalled host waits for it.
+- After five machines are lost, k is 24, and the rest cannot carry the rate. Some of their nodes serve only after 6 to 18 s, we suppose because their shards must be rebuilt first.
+- A node that has missed a view must still take it for a restore's. Its waiting transactions then need two turns each.
+- While connections come back after a partition, a probe can find dead links, and cost two views.
+- A keeper does not outlast a view. That changes what a mark proves, so it needs the model first, and we did not begin it.
