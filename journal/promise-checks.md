@@ -1791,9 +1791,10 @@ The 86 scripts of 74 earlier losses and wrong answers ran again, on c553d234, wi
   Its Python tests, which run its documents' examples, gave 250 passes and the one expected failure. We gave one fragment of a guide its `use` and its end. We did not run its Java example.
 
 **On separate machines,** at the main job's rate, [another of us cut the power](twelve-machines.md#power-cuts) of one machine, five and all twelve, and [cut a site off](twelve-machines.md#a-site-that-is-cut-off). We read the method, and ran none of it.
-Every history verified, one with 14.2 million transactions. Three things weaken that. The build was patched to send the log through the page cache, since those cuts keep direct writes, so the usual path was not what lost its power.
-Each cut was made once or twice. And *verified* is not *served*: when five machines were cut, 770,000 transactions of the others were given up at their deadlines.
-The same cuts [verified again at 239dd9ef](twelve-machines.md#a-second-set-at-239dd9ef), and so did one in which all nodes first froze at one instant. Only that kind lost data in a build without the log's syncs. Their author added these lines.
+That was at 46a7d4b4, and again at 239dd9ef, whose core is the last code's. Every history verified, with 6 to 14 million transactions each. Three things weaken that.
+- A control that skips its syncs lost nothing in two tries of three. So **only one run shows that the syncs are in place:** the one in which all froze before the cut, where the same control was refused.
+- The build was patched to send the log through the page cache, since those cuts keep direct writes. The usual path never lost its power there.
+- *Verified* is not *served*. When five machines were cut, 770,000 and 1.7 million transactions were given up, and 11 to 22% when a site was.
 
 ### The verdicts
 The ids are those of [the list](promises-list.md). *Held* means only that no run showed a breach.
@@ -1801,7 +1802,7 @@ The ids are those of [the list](promises-list.md). *Held* means only that no run
 | Verdict | Ids |
 |---|---|
 | Held in these histories | B1 to B4, B9, B10; D1, D3, D4, D6, D10, D12, D16 to D18, D21, D23, D24, D28, D32, D33, D35, D37, D38, D40, D46, D48, D54 to D57, D60, D61, D64, D81; G1, G2; S1, S3, H1, H4, K1, E1, E2, A1 to A4, T1, T2, X1, X2, U1, U2 |
-| Held on twelve machines, and in two reproductions | D2 |
+| Held on twelve machines, as far as those cuts go, and in two reproductions | D2 |
 | Held on 48 nodes, at 1.6 links a move, and with a paused minority that held 16,500 objects | B7, B8 |
 | No history was aimed at them. The testers' scripts and b3ee2c13's tests touch most, and showed no breach | D7, D14, D15, D19, D25, D27, D29, D31, D39, D43, D45, D58, D59, D63, D66 to D68, D70, D71, D73, D75 to D79, D82; N2 to N4; G3 to G5; H2, K2 |
 | Not checked, and left to the project's tests | D50, D72, D80, T3 |
