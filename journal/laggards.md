@@ -59,6 +59,36 @@ Another 40 draws met a slower host, and most of them fell behind. There the long
 
 Hurrying gains the peak nothing and costs it time, which is why it ends as the machine fills.
 
+## Together
+Verified runs of 8 to 12 s with the thin link, in turn, before the bound for each member. Brackets have the core-seconds stolen from the command.
+
+| | 46a7d4b4 | With these, and [the shrinking window](standing-queues.md) |
+|---|---|---|
+| Flat, p99 in ms | 214 (101); 58 (4); 54 (1) | 63 (28); 53 (7); 115 (1), from one slow second |
+| ... the last pair's median second | 53 | 48 |
+| Peak | 179 (58); 84 (5); 80 (2) | 84 (10); 106 (14); 82 (1) |
+| ... after a stop of 0.5 s | Still 1.8 s behind 5 s later (31) | Usual within 3 s (2) |
+| ... at twice its rate, thousands a second | 120 to 128 (2) | 154 to 171 (3) |
+
+So the peak's p99 did not gain what the draws had promised. The stop's two runs had unlike hosts. On another machine the last code committed only 128,000 at twice the rate, with 18 core-seconds stolen.
+
+## Whole runs
+Release builds, in three rounds of 60 s, in turn ([data](../results/release.csv)). All verified. Brackets have the percent stolen, where it was over 1.
+
+| p99, or the share given up | [The baseline](baseline.md) | b3ee2c13 | 239dd9ef | The floor |
+|---|--:|--:|--:|--:|
+| Flat | 46%; 43%; 47% (2) | 4,005 (2.5); 5,675; 6,346 | 49; 49; 20% (31) | 41; 41; 53 (6) |
+| Peak | 57%; 57% (1.4); 92% (38) | 14%; 5.6%; 39% (8) | 72; 72; 14% (18) | 48; 47; 88 (10) |
+
+The third round's host was busy, and less so during the floor's runs, so it does not show what the floor does with 18 to 31% stolen.
+The flat job takes 134 µs where the floor takes 72, and the log has 19 ms for its 12. That leaves Harbor a third of the machine to spare, and the floor two thirds.
+
+## Other runs
+- 46a7d4b4 with the thin link, for 8 to 10 s. The flat job at 1.5 times its rate held, with a p99 of 118 ms at 103 µs. Cells of 25 and 75 had 54 and 57 ms, for 51. With a file for each member it had 1,922.
+  `zipf-80` held a half and a quarter of its rate with 156 and 73 ms, and `zipf-99` a tenth and a twentieth with 318 and 108. We tried no higher rates. `--servers 24` could not load, since its members shared the disk's space with the guests.
+- bcdfe1df, beside other work that had filled the machine: `blackout` gave up 23%, and `site-cut-off` 31%. Both verified, and both were behind before their faults.
+- A lone `SET` on five nodes, at each node in turn, three times: a p50 of 1.2 to 2.0 ms at b3ee2c13, and 1.5 to 1.9 at bcdfe1df.
+
 ## What the tests found
 - With no bound for a member, one that has eight transactions in a tick got 2.8 packets in it. The draws had no such bound. With it the simulated main job takes 1.05 wake-ups a commit, for 0.97 with no hurrying, and stays within the old bounds of `costs.rs`.
 - With four legs, a hub that stood still for 90 ms had its turns taken for late. Less work was under way, and the tour's patience followed that. Patience is now counted in legs, and does not end while turns still do.

@@ -30,4 +30,5 @@ Those trials shrank the window after one period. We take two, since one stall of
 | A lobby that knows deadlines | Every request would carry one, and those with none would need a guard against starving |
 | The mean wait for an order | Stalls and parked requests raise it, and [a narrow window is a cliff](peak-backlog.md#the-options) |
 
+[Real processes](laggards.md#together) had this together with other changes.
 A hub still searches its whole queue for abandoned requests five times a second. The simulator does not charge for that, and we have not measured it.

@@ -74,3 +74,7 @@ Now it is back after 1.0 to 2.5 s. We first blamed the reading back of its slice
 - A node that was away while the view changed has no seat in the new tenure. So it lacks every epoch since, and a hub that was dead for 5 s was back only after 15 to 17.
 - `stores-lost` took 11 views for its two faults, and `minority` two. We did not trace them.
 - In the run of `role-fails` on the quieter host, p99 was 0.3 to 0.45 s in four of the six seconds after the leader's restart. We did not trace that either.
+
+## Later figures
+The runs of f39b30f7 are in [`results/faults.csv`](../results/faults.csv). There a killed hub cost 0.95 and 4.0 s, and with the peak's traffic 16% were given up.
+One run of `role-fails` at 46a7d4b4 had longest waits of 0.61, 1.29, 0.14 and 0.62 s, for the hub, the root, the leader and a standby. [Performance](../docs/performance.md#storms-and-failures) has the last code.

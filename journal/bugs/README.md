@@ -772,3 +772,4 @@ At e4d223f it was busy during the first two.
 | [2461](2461-log-is-not-trimmed-after-hung-homes.md) | After the disks of all homes have hung, an idle cluster leaves its log untrimmed | open |
 | [2462](2462-slow-script-waits-out-a-hung-disk.md) | A slow script on a sound node may wait until another's disk no longer hangs | open |
 | [2500](2500-writers-of-a-table-undo-each-others-entries.md) | Writers of a table undo each other's entries | fixed |
+| [2510](2510-thousand-nodes-collapsed-once.md) | A thousand nodes on one machine once gave up most of their load | open |
