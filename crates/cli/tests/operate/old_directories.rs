@@ -310,6 +310,7 @@ fn is_whole(cluster: &Cluster, manifest: &Manifest) {
     manifest.check(&address);
     manifest.check_typed(&harbor);
     let view = serde_json::to_value(harbor.internal().view()).unwrap();
-    assert_eq!(view["previous"]["history"]["format"], Format::NEWEST.0, "the log was not written afresh");
+    let expected = if manifest.format.has_older_log() { Format::NEWEST } else { manifest.format };
+    assert_eq!(view["previous"]["history"]["format"], expected.0, "only an older log is written afresh");
     samples.check(&address);
 }

@@ -14,7 +14,14 @@ impl Format {
     /// What was stored in this format or any later one stays readable for ever. Lower numbers were never released.
     pub const FIRST: Format = Format(26);
     /// The only one that this build speaks.
-    pub const NEWEST: Format = Format(31);
+    pub const NEWEST: Format = Format(32);
+    /// The last to change the layout of the log.
+    const LOG: Format = Format(31);
+
+    /// Whether a log in this format must be written afresh, before this build can add to it. That takes room for a whole copy.
+    pub fn has_older_log(self) -> bool {
+        self < Format::LOG
+    }
 
     /// Whether this build reads what is stored in this format. The error says what to do.
     pub fn check_readable(self) -> Result<(), String> {

@@ -23,12 +23,12 @@ pub(crate) struct Space {
 }
 
 impl Space {
-    /// The first start on an older format logs all data afresh. Ask before the directory is marked, so that there is a way back.
+    /// The first start on an older log writes all data afresh. Ask before the directory is marked, so that there is a way back.
     pub fn check_upgrade(&self, format: Format, files: &[(File, u64)], segment_bytes: u64) -> Result<()> {
         if files.is_empty() {
             return self.check_first_segments(segment_bytes);
         }
-        if format == Format::NEWEST {
+        if !format.has_older_log() {
             return Ok(());
         }
         let needed = room_for_copy(files.iter().map(|(_, len)| len).sum(), segment_bytes);

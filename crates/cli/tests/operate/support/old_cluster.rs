@@ -12,6 +12,8 @@ use std::process::Command;
 /// What the old program had acknowledged.
 #[derive(Deserialize)]
 pub struct Manifest {
+    /// Of the last program that ran on it.
+    pub format: Format,
     /// Of the backup in `formats/` that the cluster began with.
     restored_format: Format,
     /// Those that `library.rs` was run with.

@@ -10,7 +10,7 @@ use crate::types::messages::RecoveryReport;
 use crate::types::quorum::{largest_minority, may_keep_code, most_absent, outlasts_a_minority};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::View;
-use crate::types::{Epoch, Format, NodeId};
+use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
 
 /// Whether it can be needed, whatever the members report.
@@ -19,7 +19,7 @@ pub(in crate::log) fn is_possible(view: &View) -> bool {
 }
 
 fn is_certain(previous: &RecoveryPoint) -> bool {
-    previous.history.format != Format::NEWEST
+    previous.history.format.has_older_log()
 }
 
 /// `is_whole_without` says whether the view's members have reported enough of every epoch that is known to be durable, and

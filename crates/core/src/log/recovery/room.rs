@@ -2,7 +2,6 @@
 
 use super::reports::Reports;
 use crate::context::Context;
-use crate::types::Format;
 use crate::types::disk::{ALIGN, room_for_copy};
 use crate::types::quorum::write_quorum;
 use crate::types::trouble::Trouble;
@@ -22,7 +21,7 @@ pub(super) fn check(
     let rooms = view.members.iter().filter_map(|member| Some((member.id, reports.room_of(member.id)?)));
     let (short, ample): (Vec<_>, Vec<_>) = rooms.partition(|&(_, room)| room < needed);
     // Any other rewrite can be put off while the cluster serves. An upgrade cannot, so it waits for no minority.
-    let is_upgrade = view.previous.as_ref().is_some_and(|previous| previous.history.format != Format::NEWEST);
+    let is_upgrade = view.previous.as_ref().is_some_and(|previous| previous.history.format.has_older_log());
     if short.is_empty() || is_upgrade && ample.len() >= write_quorum(view.members.len(), view.k) {
         return Ok(needed);
     }

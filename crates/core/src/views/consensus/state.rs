@@ -6,7 +6,7 @@ use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Placement, View};
-use crate::types::{Format, Incarnation, NodeId, Value, ViewId};
+use crate::types::{Incarnation, NodeId, Value, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -125,9 +125,9 @@ impl ClusterState {
         newest.or(self.recovery_point_before.as_ref())
     }
 
-    /// Whether the state has yet to be logged in the newest format.
+    /// Whether the state has yet to be logged in the newest layout.
     pub fn awaits_upgrade(&self) -> bool {
-        self.last_recovery_point().is_some_and(|point| point.history.format != Format::NEWEST)
+        self.last_recovery_point().is_some_and(|point| point.history.format.has_older_log())
     }
 
     /// How many views have tried to recover from the same recovery point, the newest included.
