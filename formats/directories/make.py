@@ -3,7 +3,8 @@
 
     make.py FOLDER_OF_PROGRAMS [NAME...]
 
-The programs are named `harbor-COMMIT` and, built from `library.rs`, `library-COMMIT`. A cluster that exists is left alone.
+The programs are named `harbor-COMMIT` and, built from `library.rs` and `spoil.rs`, `library-COMMIT` and `spoil-COMMIT`.
+A cluster that exists is left alone.
 """
 
 import json
@@ -21,7 +22,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925", 30: "b3ee2c13", 31: "254f6e77"}
+COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925", 30: "b3ee2c13", 31: "4d2deb90"}
 # The disks remember their peers' addresses, and whoever opens them tries those too. So nothing else uses this one.
 HOST = f"127.29.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
 ACCOUNTS = 20
@@ -344,6 +345,26 @@ def followed(cluster: Cluster) -> None:
         follower.kill()
 
 
+def spoiled(cluster: Cluster) -> None:
+    """With a store, what `spoil.rs` leaves. Its exports are in `apart-exports`, and a backup of it is `apart-backup`."""
+    file = cluster.folder / "cluster.toml"
+    cluster.kill(cluster.processes)
+    text = file.read_text().replace("data_dir =", 'store = "store"\ndata_dir =')
+    for node in cluster.members():
+        text = text.replace(f"id = {node}\n", f'id = {node}\nguest = "{HOST}:{port_of(9) + node}"\n')
+    file.write_text(text)
+    *others, last = cluster.members()
+    cluster.start(others)
+    spoil = cluster.programs / f"spoil-{COMMITS[cluster.number]}"
+    subprocess.run([spoil, str(last)], cwd=cluster.folder, check=True, timeout=120)
+    cluster.start([last])
+    cluster.await_health()
+    (cluster.folder / "apart-exports").mkdir()
+    for name in ("leases.csv", "leases.jsonl", "ships.jsonl", "sound.jsonl", "first:text.csv", "first:lasting.jsonl"):
+        cluster.run(f"export {name.split('.')[0]} --dir . --out apart-exports/{name.replace(':', '-')}")
+    cluster.run("backup apart-backup --dir .")
+
+
 def upgraded(cluster: Cluster) -> None:
     """Its disks hold what the programs of every format wrote."""
     for number in (27, 28):
@@ -372,6 +393,7 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     "30-changed": (30, 4, changed),
     "30-lent": (30, 7, lent),
     "31-followed": (31, 3, followed),
+    "31-spoiled": (31, 3, spoiled),
 }
 
 

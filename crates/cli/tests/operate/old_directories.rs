@@ -51,6 +51,64 @@ fn a_cluster_with_a_store_and_a_feed_opens_whole_and_so_does_its_archive() {
     assert_eq!(found.map(|command| new.redis::<usize>(0, command).unwrap()), [0, 1, 400, 100_000]);
 }
 
+/// `formats/directories/spoil.rs` says what each stream has been through.
+#[test]
+fn streams_that_format_31_spoiled_open_and_lose_no_more() {
+    let (cluster, manifest) = Cluster::old("31-spoiled");
+    cluster.run("cluster up");
+    is_whole(&cluster, &manifest);
+    let new = Cluster::up("--nodes 1");
+    new.run(&format!("restore {}", cluster.dir().join("apart-backup").display()));
+    cluster.run("cluster start --node 0");
+    cluster.wait_until_healthy();
+    for cluster in [cluster, new] {
+        let count = |command: &str| cluster.redis::<usize>(0, command).unwrap();
+        for (name, left) in
+            [("hidden", 200..1000), ("shortened", 400..1000), ("jammed", 1000..1001), ("groupless", 0..1110)]
+        {
+            let numbers = || {
+                let entries =
+                    cluster.redis::<Vec<Vec<redis::Value>>>(0, &format!("XRANGE {name} - +")).unwrap();
+                let number =
+                    |entry: &Vec<_>| redis::from_redis_value::<(String, usize)>(&entry[1]).unwrap().1;
+                Vec::from_iter(entries.iter().map(number))
+            };
+            assert_eq!(
+                (numbers(), count(&format!("XLEN {name}"))),
+                (Vec::from_iter(left.clone()), left.len())
+            );
+            cluster.redis::<String>(0, &format!("XADD {name} * value {}", left.end)).unwrap();
+            assert_eq!(count(&format!("XTRIM {name} MAXLEN {}", left.len())), 1);
+            assert_eq!(numbers(), Vec::from_iter(left.start + 1..=left.end));
+        }
+        let summary = cluster.redis::<Vec<redis::Value>>(0, "XPENDING groupless cranes").unwrap();
+        assert_eq!(summary[0], redis::Value::Int(8));
+    }
+}
+
+#[test]
+fn the_exports_of_format_31_are_imported_whole() {
+    let (cluster, _) = Cluster::old("31-spoiled");
+    let import = |new: &Cluster, file| {
+        new.run(&format!("import {}", cluster.dir().join("apart-exports").join(file).display()))
+    };
+    let new = Cluster::up("--nodes 1");
+    let text = |command| new.redis::<String>(0, command).unwrap();
+    for file in ["ships.jsonl", "sound.jsonl", "first-text.csv", "first-lasting.jsonl"] {
+        import(&new, file);
+    }
+    assert_eq!(new.redis::<Vec<String>>(0, "LRANGE ships 0 -1").unwrap(), ["Aurora", "007"]);
+    assert_eq!(new.redis::<u64>(0, "XLEN sound").unwrap(), 300);
+    assert_eq!([text("GET first:text"), text("GET first:lasting")], ["Aurora", "Borealis"]);
+    assert_eq!(new.redis::<u64>(0, "PEXPIRETIME first:lasting").unwrap(), 99_000_000_000_000);
+    for file in ["leases.jsonl", "leases.csv --table leases"] {
+        import(&new, file);
+        assert_eq!(text("TABLE.GET leases 2"), r#"{"until":"2031-01-31","holder":"02.10"}"#, "{file}");
+        assert_eq!(text("TABLE.GET leases 3"), r#"{"until":"+262142-12-31","holder":"03.10"}"#, "{file}");
+        new.redis::<()>(0, "DEL leases").unwrap();
+    }
+}
+
 #[test]
 fn a_cluster_may_be_given_stores_as_it_is_upgraded() {
     for name in ["30-lent", "30-changed", "26-seven"] {
