@@ -53,12 +53,6 @@ pub fn meant(item: &Value, of: &ValueType) -> Option<Result<Value, String>> {
     if !fields.iter().all(|(name, value)| name.is_text() && (value.is_text() || value.is_bytes())) {
         return None;
     }
-    let read = |value: &Value, of: &ValueType| {
-        let as_bytes = value.as_text().map(|text| Value::Bytes(text.into()));
-        let parsed = value.as_text().and_then(|text| json::parse(text.as_bytes()).ok());
-        let mut readings = [Some(value.clone()), parsed, as_bytes].into_iter().flatten();
-        readings.find(|it| of.conform(it, None, Trust::All).is_ok()).unwrap_or(value.clone())
-    };
     let type_of = |name: &Value| match of.without_checks() {
         ValueType::Record(all) => all.iter().find(|it| Some(&it.name[..]) == name.as_text()).map(|it| &it.of),
         ValueType::Map(_, values) => Some(&**values),
@@ -67,18 +61,52 @@ pub fn meant(item: &Value, of: &ValueType) -> Option<Result<Value, String>> {
     let value = match (of.without_checks(), &fields[..]) {
         (ValueType::Record(_) | ValueType::Map(..), _) => {
             let field = |(name, value): &(Value, Value)| {
-                (name.clone(), read(value, type_of(name).unwrap_or(&ValueType::Any)))
+                Ok((name.clone(), unshown(value, type_of(name).unwrap_or(&ValueType::Any))?))
             };
-            Value::Map(fields.iter().map(field).collect())
+            fields.iter().map(field).collect::<Result<_, String>>().map(Value::Map)
         }
-        (_, [(name, value)]) if name.as_text() == Some(VALUE) => read(value, of),
+        // A whole item that is a list of bytes is stored as bytes. Within another value it is stored as any list.
+        (whole, [(name, value)]) if name.as_text() == Some(VALUE) => {
+            unshown(value, if whole.is_list_of_bytes() { &ValueType::Bytes } else { of })
+        }
         _ => return None,
     };
-    Some(of.conform(&value, None, Trust::All))
+    Some(value.and_then(|value| of.conform(&value, None, Trust::All)))
+}
+
+/// The value of this type that is shown as that string. Text and bytes are shown as they are, so JSON is only for the rest.
+fn unshown(string: &Value, of: &ValueType) -> Result<Value, String> {
+    let fits = |value: &Value| of.conform(value, None, Trust::All).is_ok();
+    let bytes = string.as_text().map_or_else(|| string.clone(), |text| Value::Bytes(text.into()));
+    if string.is_text() && fits(string) {
+        return Ok(string.clone());
+    } else if of.has(|it| matches!(it, ValueType::Bytes | ValueType::Any)) {
+        return Ok(bytes);
+    }
+    let parsed = string.as_text().and_then(|text| json::parse(text.as_bytes()).ok()).filter(fits);
+    match parsed {
+        Some(list @ Value::Array(_)) => Ok(list),
+        _ if of.has(ValueType::is_list_of_bytes) => Ok(bytes),
+        Some(parsed) => Ok(parsed),
+        None if string.is_text() => Ok(string.clone()),
+        None => Err(format!("a field must be {of}, and is not even text")),
+    }
 }
 
 impl ValueType {
     fn without_checks(&self) -> &ValueType {
         if let ValueType::Checked(inner) = self { inner.without_checks() } else { self }
+    }
+
+    /// Whether it is such a type, or a union with one.
+    fn has(&self, is_such: fn(&ValueType) -> bool) -> bool {
+        match self.without_checks() {
+            ValueType::Either(types) => types.iter().any(|it| it.has(is_such)),
+            one => is_such(one),
+        }
+    }
+
+    fn is_list_of_bytes(&self) -> bool {
+        matches!(self, ValueType::List(of) if **of == ValueType::Integer { min: Some(0), max: Some(255) })
     }
 }

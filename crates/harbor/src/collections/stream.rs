@@ -89,7 +89,7 @@ impl<T: Element> Stream<T> {
         ids: impl RangeBounds<StreamId>,
         limit: usize,
     ) -> Result<Vec<(StreamId, T)>> {
-        self.decode(self.open(tx, Mode::Read)?.range(tx, StreamId::within(ids), Direction::Forward, limit)?)
+        self.decode(self.open(tx)?.range(tx, StreamId::within(ids), Direction::Forward, limit)?)
     }
 
     /// The last `limit` of them, the newest first.
@@ -99,28 +99,23 @@ impl<T: Element> Stream<T> {
         ids: impl RangeBounds<StreamId>,
         limit: usize,
     ) -> Result<Vec<(StreamId, T)>> {
-        self.decode(self.open(tx, Mode::Read)?.range(
-            tx,
-            StreamId::within(ids),
-            Direction::Backward,
-            limit,
-        )?)
+        self.decode(self.open(tx)?.range(tx, StreamId::within(ids), Direction::Backward, limit)?)
     }
 
     /// The first `limit` entries after this id. If there is none, the transaction [waits](Tx::retry) for one.
     pub fn wait_after(&self, tx: &mut Tx, id: StreamId, limit: usize) -> Result<Vec<(StreamId, T)>> {
-        let entries = self.decode(self.open(tx, Mode::Read)?.after(tx, id, limit)?)?;
+        let entries = self.decode(self.open(tx)?.after(tx, id, limit)?)?;
         if entries.is_empty() && limit > 0 { tx.retry() } else { Ok(entries) }
     }
 
     /// The id that it gave out last, or [`StreamId::ZERO`]. All later entries come after it.
     pub fn last_id(&self, tx: &mut Tx) -> Result<StreamId> {
-        Ok(self.open(tx, Mode::Read)?.head().last_id)
+        Ok(self.open(tx)?.head().last_id)
     }
 
     /// How many entries it has. This reads only the key.
     pub fn len(&self, tx: &mut Tx) -> Result<usize> {
-        Ok(self.open(tx, Mode::Read)?.length())
+        Ok(self.open(tx)?.length())
     }
 
     /// Whether it has none.
@@ -150,15 +145,16 @@ impl<T: Element> Stream<T> {
 
     /// Its groups, by their names.
     pub fn groups(&self, tx: &mut Tx) -> Result<Vec<Group>> {
-        self.open(tx, Mode::Read)?.groups(tx)
+        self.open(tx)?.groups(tx)
     }
 
     /// For an import, which then adds entries with any ids. The groups stay.
     pub(crate) fn forget_entries(&self, tx: &mut Tx) -> Result<()> {
-        let mut stream = self.open(tx, Mode::Write)?;
-        stream.trim(tx, Keep::Last(0), usize::MAX, false)?;
-        stream.set_head(tx, |head| (head.last_id, head.greatest_deleted) = Default::default())?;
-        self.save(tx, stream)
+        self.change(tx, |tx, stream| {
+            stream.create();
+            stream.trim(tx, Keep::Last(0), usize::MAX, false)?;
+            stream.set_head(tx, |head| (head.last_id, head.greatest_deleted) = Default::default())
+        })
     }
 
     pub(crate) fn append(
@@ -171,35 +167,35 @@ impl<T: Element> Stream<T> {
         if entries.is_empty() {
             return Ok(Vec::new());
         }
-        let mut stream = self.open(tx, Mode::Write)?;
-        let last = stream.head().last_id;
-        let ids = stream
-            .add(&entries)?
-            .ok_or_else(|| self.handle.error(format!("a new id must come after {last}")))?;
-        self.save(tx, stream).map(|()| ids)
+        self.change(tx, |_, stream| {
+            let last = stream.head().last_id;
+            stream.add(&entries)?.ok_or_else(|| self.handle.error(format!("a new id must come after {last}")))
+        })
     }
 
-    /// A stream that is missing stays so. Whatever it removes excuses the transaction from the memory limit.
+    /// Whatever it removes excuses the transaction from the memory limit.
     fn shrink(
         &self,
         tx: &mut Tx,
         remove: impl FnOnce(&mut Tx, &mut RawStream) -> Result<usize>,
     ) -> Result<usize> {
-        let mut stream = self.open(tx, Mode::Write)?;
-        let count = remove(tx, &mut stream)?;
+        let count = self.change(tx, remove)?;
         if count > 0 {
             tx.handle().note_removal();
-            self.save(tx, stream)?;
         }
         Ok(count)
     }
 
-    fn open(&self, tx: &mut Tx, mode: Mode) -> Result<RawStream> {
-        RawStream::open(self.handle.open(tx, mode, &[])?)
+    /// Only to look at it.
+    fn open(&self, tx: &mut Tx) -> Result<RawStream> {
+        let root = self.handle.open(tx, Mode::Read, &[])?;
+        RawStream::open(tx, root)
     }
 
-    fn save(&self, tx: &mut Tx, mut stream: RawStream) -> Result<()> {
-        stream.finish(tx, &self.handle.key)?.map_or(Ok(()), |root| self.handle.save(tx, root))
+    fn change<R>(&self, tx: &mut Tx, work: impl FnOnce(&mut Tx, &mut RawStream) -> Result<R>) -> Result<R> {
+        let root = self.handle.open(tx, Mode::Write, &[])?;
+        let (result, root) = RawStream::change(tx, (&self.handle.key, root), work)?;
+        root.map_or(Ok(()), |root| self.handle.save(tx, &root)).map(|()| result)
     }
 
     fn decode(&self, entries: Vec<RawEntry>) -> Result<Vec<(StreamId, T)>> {
@@ -227,7 +223,10 @@ impl<T: Element> StreamGroup<T> {
     pub fn read(&self, tx: &mut Tx, consumer: impl AsRef<[u8]>, limit: usize) -> Result<Vec<(StreamId, T)>> {
         let taker = (consumer.as_ref(), tx.unix_millis());
         self.stream.handle.open(tx, Mode::Write, &[Touch::Delivery(&self.name)])?;
-        self.deliver(tx, |tx, stream, group| stream.deliver(tx, group, taker, limit, true))
+        self.deliver(tx, |tx, stream| {
+            let group = self.within(tx, stream, Mode::Write)?;
+            stream.deliver(tx, group, taker, limit, true)
+        })
     }
 
     /// The same, but if there is none, the transaction [waits](Tx::retry) for one.
@@ -237,7 +236,8 @@ impl<T: Element> StreamGroup<T> {
     }
 
     /// Gives this consumer up to `limit` entries that have been pending for `idle` since they were last delivered, by the two
-    /// nodes' clocks. So the work of one that has died is not lost. Those that the stream no longer has stop being pending.
+    /// nodes' clocks. So the work of one that has died is not lost. Those that the stream no longer has stop being
+    /// pending, about a thousand at a time.
     pub fn claim(
         &self,
         tx: &mut Tx,
@@ -247,20 +247,7 @@ impl<T: Element> StreamGroup<T> {
     ) -> Result<Vec<(StreamId, T)>> {
         let claim =
             Claim::new(consumer.as_ref(), tx.unix_millis(), idle.as_millis().try_into().unwrap_or(i64::MAX));
-        self.deliver(tx, |tx, stream, _| {
-            let (mut entries, mut next) = (Vec::new(), Some(StreamId::ZERO));
-            while let Some(first) = next.filter(|_| entries.len() < limit)
-                && let Some(group) = stream.group(tx, &self.name, Mode::Write)?
-            {
-                let is_idle = |delivery: &Delivery| delivery.idle(claim.now) >= claim.least_idle;
-                let wanted = limit - entries.len();
-                let found = stream.pending(tx, (&group, None), first..=StreamId::MAX, wanted, is_idle)?;
-                let ids = Vec::from_iter(found.iter().map(|delivery| delivery.id));
-                next = ids.last().filter(|_| ids.len() == wanted).and_then(|last| last.next());
-                entries.extend(stream.claim(tx, group, &ids, claim)?);
-            }
-            Ok(entries)
-        })
+        self.deliver(tx, |tx, stream| stream.claim_live(tx, &self.name, limit, claim))
     }
 
     /// Ends the delivery of these entries, and returns how many were pending. They stay in the stream.
@@ -281,22 +268,22 @@ impl<T: Element> StreamGroup<T> {
         ids: impl RangeBounds<StreamId>,
         limit: usize,
     ) -> Result<Vec<Delivery>> {
-        let (stream, group) = self.open(tx, Mode::Read)?;
+        let (stream, group) = self.open(tx)?;
         stream.pending(tx, (&group, None), StreamId::within(ids), limit, |_| true)
     }
 
     /// Its consumers, by their names.
     pub fn consumers(&self, tx: &mut Tx) -> Result<Vec<Consumer>> {
-        let (stream, group) = self.open(tx, Mode::Read)?;
+        let (stream, group) = self.open(tx)?;
         stream.consumers(tx, &group)
     }
 
     /// Has it deliver the entries after this id next. With the stream's [last id](Stream::last_id), it skips all so far.
     pub fn move_to(&self, tx: &mut Tx, id: StreamId) -> Result<()> {
-        let (mut stream, mut group) = self.open(tx, Mode::Write)?;
-        (group.last_delivered, group.entries_read) = (id, None);
-        stream.put_group(tx, &group)?;
-        self.stream.save(tx, stream)
+        self.stream.change(tx, |tx, stream| {
+            let group = self.within(tx, stream, Mode::Write)?;
+            stream.put_group(tx, &Group { last_delivered: id, entries_read: None, ..group })
+        })
     }
 
     /// Forgets a consumer. Returns how many entries it had pending: those are never delivered again, so claim them first.
@@ -324,26 +311,28 @@ impl<T: Element> StreamGroup<T> {
         self.stream.key()
     }
 
-    fn open(&self, tx: &mut Tx, mode: Mode) -> Result<(RawStream, Group)> {
-        let stream = self.stream.open(tx, mode)?;
-        let group = stream.group(tx, &self.name, mode)?;
-        Ok((stream, group.unwrap_or_else(|| Group::new(&self.name, StreamId::ZERO, None))))
+    fn open(&self, tx: &mut Tx) -> Result<(RawStream, Group)> {
+        let stream = self.stream.open(tx)?;
+        self.within(tx, &stream, Mode::Read).map(|group| (stream, group))
+    }
+
+    fn within(&self, tx: &mut Tx, stream: &RawStream, mode: Mode) -> Result<Group> {
+        Ok(stream
+            .group(tx, &self.name, mode)?
+            .unwrap_or_else(|| Group::new(&self.name, StreamId::ZERO, None)))
     }
 
     /// A full cluster must still be drained, so a delivery counts as a removal.
     fn deliver(
         &self,
         tx: &mut Tx,
-        deliver: impl FnOnce(&mut Tx, &mut RawStream, Group) -> Result<Vec<RawEntry>>,
+        deliver: impl FnOnce(&mut Tx, &mut RawStream) -> Result<Vec<RawEntry>>,
     ) -> Result<Vec<(StreamId, T)>> {
-        let ((mut stream, group), savepoint) = (self.open(tx, Mode::Write)?, tx.savepoint());
-        let entries = deliver(tx, &mut stream, group).and_then(|entries| self.stream.decode(entries));
+        let savepoint = tx.savepoint();
+        let entries = self.stream.change(tx, |tx, stream| self.stream.decode(deliver(tx, stream)?));
         match &entries {
-            Ok(entries) if stream.exists() => {
-                entries.first().inspect(|_| tx.handle().note_removal());
-                self.stream.save(tx, stream)?;
-            }
-            _ => tx.rollback_to(savepoint),
+            Ok(entries) => _ = entries.first().inspect(|_| tx.handle().note_removal()),
+            Err(_) => tx.rollback_to(savepoint),
         }
         entries
     }

@@ -9,6 +9,7 @@ mod refusals;
 mod requests;
 mod streams;
 mod streams_against_redis;
+mod streams_by_both;
 mod tampered;
 mod tools;
 

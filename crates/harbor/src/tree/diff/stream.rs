@@ -25,6 +25,14 @@ impl StreamDiff {
         let (older, of_groups) = (head.older, recent.search(&[ENTRY]).0);
         let (mut place, mut leaves, mut has_unread) =
             (-((older.of_groups + older.trimmed) as isize), Vec::new(), false);
+        let sizes = tree.iter().map(|piece| match piece {
+            Piece::Leaf(leaf) => Some(leaf.len()),
+            Piece::Unread(unread) => unread.count,
+        });
+        // Format 31 has lost some of its records, and no reader was told.
+        if sizes.sum::<Option<usize>>().is_some_and(|count| count != older.count()) {
+            return None;
+        }
         for piece in tree {
             match piece {
                 Piece::Leaf(leaf) => {

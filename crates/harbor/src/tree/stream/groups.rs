@@ -103,6 +103,22 @@ impl RawStream {
         Ok(read.map(|read| self.head().entries_added.wrapping_sub(read) as i64))
     }
 
+    /// Gives a record again to each group that has consumers and none, and counts what each has. Where it had come to is lost.
+    pub(super) fn recount_groups(&mut self, parts: &mut dyn Parts) -> Result<()> {
+        let mut rest = keys::under(vec![CONSUMER]);
+        while let Some((key, _)) = self.0.range(parts, &rest, Direction::Forward, 1)?.pop() {
+            let (name, _) = postcard::take_from_bytes::<&[u8]>(&key[1..]).map_err(|_| malformed())?;
+            let [consumers, pending] = [CONSUMER, PENDING].map(|it| keys::under(keys::prefix(it, &[name])));
+            let mut group =
+                self.group(parts, name, Mode::Write)?.unwrap_or(Group::new(name, StreamId::ZERO, None));
+            group.consumers = self.0.count(parts, &consumers)? as u64;
+            group.pending = self.0.count(parts, &pending)? as u64;
+            self.put_group(parts, &group)?;
+            rest.start = consumers.end;
+        }
+        Ok(())
+    }
+
     /// Moves the group on, over these entries.
     pub(super) fn advance(
         &self,

@@ -36,16 +36,17 @@ impl OldStream {
         let (older, mut kept, mut proved) = (head.older, Vec::new(), BTreeSet::new());
         // Each with the number of records before it.
         let mut due = Vec::from_iter(id_of(Kind::Stream, root).map(|_| (TOP, Some(older.checksum), 0)));
+        // The entries that count are the last. Format 31 may have miscounted what comes before them.
+        let first_live = parts.get(&TOP).map_or(0, |(_, top)| top.count().saturating_sub(older.entries));
         while let Some((number, checksum, mut before)) = due.pop() {
             let fits = |node: &&Node| checksum == Some(Shape::Ranked.checksum(node)) && proved.insert(number);
             match parts.get(&number).map(|(_, node)| node).filter(fits) {
                 None => has_holes = true,
                 Some(leaf) if leaf.is_leaf() => {
-                    let trimmed = older.of_groups..older.of_groups + older.trimmed;
                     let records = (before..).zip(leaf.shared(0..leaf.len()));
-                    kept.extend(
-                        records.filter(|(rank, _)| !trimmed.contains(rank)).map(|(_, record)| record),
-                    );
+                    let counted =
+                        records.filter(|(rank, (key, _))| *rank >= first_live || key.first() != Some(&ENTRY));
+                    kept.extend(counted.map(|(_, record)| record));
                 }
                 Some(inner) => {
                     for (child, checksum) in inner.links() {
@@ -96,13 +97,14 @@ impl OldStream {
             let found = records.range::<[u8], _>((Included(&keys.start[..]), Excluded(&keys.end[..])));
             Vec::from_iter(found.map(|(key, value)| (&key[keys.start.len()..], *value)))
         };
-        let mut stream = RawStream::open(Root::open(key, Kind::Stream, None, None)?)?;
+        let mut stream = RawStream::open(new, Root::open(key, Kind::Stream, None, None)?)?;
+        stream.create();
         for entries in under(vec![ENTRY]).chunks(1024) {
             let entries = Vec::from_iter(
                 entries.iter().map(|&(id, item)| (NewId::Exactly(StreamId::ending(id)), item)),
             );
             stream.add(&entries)?.ok_or_else(malformed)?;
-            stream.finish(new, key)?;
+            stream.0.finish(new, key)?;
         }
         for (name, stored) in under(vec![GROUP]) {
             let consumers = under(keys::prefix(CONSUMER, &[name])).into_iter();
@@ -116,14 +118,14 @@ impl OldStream {
                 consumers.collect::<Result<_>>()?,
                 pending.collect::<Result<_>>()?,
             )?;
-            stream.finish(new, key)?;
+            stream.0.finish(new, key)?;
         }
         stream.set_head(new, |head| {
             head.last_id = head.last_id.max(self.0.last_id);
             head.entries_added = head.entries_added.max(self.0.entries_added);
             head.greatest_deleted = self.0.greatest_deleted;
         })?;
-        stream.finish(new, key)?;
+        stream.0.finish(new, key)?;
         Ok(stream.0.root().bytes())
     }
 }

@@ -23,7 +23,7 @@ use super::parts::Parts;
 use super::range::Direction;
 use super::root::Root;
 use crate::encoding::bytes::Bytes;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use harbor_core::client::Mode;
 use records::Records;
 use std::ops::RangeInclusive;
@@ -31,7 +31,7 @@ use std::ops::RangeInclusive;
 /// An id, with a [stored item](crate::collections::Item::stored).
 pub type RawEntry = (StreamId, Bytes);
 
-/// A stream, opened for one transaction. After a change it must be [finished](RawStream::finish).
+/// A stream, opened for one transaction. Whatever changes it does so within [`RawStream::change`].
 #[derive(Clone)]
 pub struct RawStream(Records);
 
@@ -57,8 +57,25 @@ pub enum Keep {
 
 impl RawStream {
     /// Opens the stream that has this root.
-    pub fn open(root: Root) -> Result<RawStream> {
-        Records::open(root).map(RawStream)
+    pub fn open(parts: &mut dyn Parts, root: Root) -> Result<RawStream> {
+        Records::open(parts, root).map(RawStream)
+    }
+
+    /// Runs `work` on the stream under `key`. Also returns what that key must then hold, if it has changed.
+    ///
+    /// Even work that changes nothing for its caller may write to the tree, so no caller may decide that. A stream that
+    /// is missing stays so, unless it gains an entry, a group or a last id.
+    pub fn change<P: Parts, T, E: From<Error>>(
+        parts: &mut P,
+        (key, root): (&[u8], Root),
+        work: impl FnOnce(&mut P, &mut RawStream) -> Result<T, E>,
+    ) -> Result<(T, Option<Root>), E> {
+        let mut stream = RawStream::open(parts, root)?;
+        if stream.0.has_lost_groups {
+            stream.recount_groups(parts)?;
+        }
+        let result = work(parts, &mut stream)?;
+        Ok((result, stream.0.finish(parts, key)?.then(|| stream.0.into_root())))
     }
 
     /// Unlike other collections, a stream that is empty still exists.
@@ -76,9 +93,9 @@ impl RawStream {
         &self.0.head
     }
 
-    /// Returns what `key` is to hold, if that has changed. A stream that did not exist then does.
-    pub fn finish(&mut self, parts: &mut dyn Parts, key: &[u8]) -> Result<Option<&Root>> {
-        self.0.finish(parts, key)
+    /// Has it exist, though it may have nothing in it.
+    pub fn create(&mut self) {
+        self.0.create();
     }
 
     /// Adds entries, and returns their ids. `None` if one would not be greater than the last, and then it adds none.

@@ -18,6 +18,8 @@ use std::ops::RangeInclusive;
 
 /// A search among pending entries reads at least so many at a time.
 const PAGE: usize = 128;
+/// A claim that wants live entries ends so many deliveries of others, and passes over the rest.
+const MOST_FORGOTTEN: usize = 1024;
 
 /// An entry that a group has delivered, and that is not acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +145,9 @@ impl RawStream {
         let found = self.deliveries(parts, &group, ids, Mode::Write)?.into_iter().flatten();
         let (found, mut ledger) = (BTreeMap::from_iter(found.map(|it| (it.id, it))), Ledger::new(group));
         let count = found.len();
+        if count == 0 {
+            return Ok(0);
+        }
         found.into_values().for_each(|old| ledger.replace(Some(old), None));
         ledger.close(self, parts).map(|()| count)
     }
@@ -198,7 +203,50 @@ impl RawStream {
         ledger.close(self, parts).map(|()| entries)
     }
 
-    /// The same for the pending entries from `first` on. It stops at so many that are claimed or deleted, or `looked_at`.
+    /// The same for the first `limit` pending entries of this group that are idle, and that the stream still has.
+    pub fn claim_live(
+        &mut self,
+        parts: &mut dyn Parts,
+        group: &[u8],
+        limit: usize,
+        claim: Claim,
+    ) -> Result<Vec<RawEntry>> {
+        let is_idle = |delivery: &Delivery| delivery.idle(claim.now) >= claim.least_idle;
+        let (mut entries, mut gone, mut next) = (Vec::new(), Vec::new(), Some(StreamId::ZERO));
+        let Some(group) = self.group(parts, group, Mode::Write)? else { return Ok(entries) };
+        let mut ledger = Ledger::new(group);
+        // Each further round follows an entry that was deleted or trimmed.
+        for _ in 0..MOST_FORGOTTEN {
+            let Some(first) = next.filter(|_| entries.len() < limit) else { break };
+            let wanted = limit - entries.len();
+            let found = self.pending(parts, (&ledger.group, None), first..=StreamId::MAX, wanted, is_idle)?;
+            let ids = Vec::from_iter(found.iter().map(|delivery| delivery.id));
+            next = ids.last().filter(|_| ids.len() == wanted).and_then(|last| last.next());
+            for (delivery, item) in found.into_iter().zip(self.items(parts, &ids, Mode::Read)?) {
+                let id = delivery.id;
+                match item {
+                    Some(item) => {
+                        entries.extend(ledger.claim(id, &mut Some(delivery), &claim).then_some((id, item)))
+                    }
+                    None => gone.push(delivery),
+                }
+            }
+            if let Some(first) = next.filter(|_| entries.len() < limit) {
+                next =
+                    self.range(parts, first..=StreamId::MAX, Direction::Forward, 1)?.pop().map(|(id, _)| id);
+                let last = next.map_or(Some(StreamId::MAX), StreamId::previous).unwrap_or_default();
+                let most = MOST_FORGOTTEN.saturating_sub(gone.len());
+                gone.extend(self.pending(parts, (&ledger.group, None), first..=last, most, is_idle)?);
+            }
+        }
+        if entries.is_empty() && gone.is_empty() {
+            return Ok(entries);
+        }
+        gone.into_iter().for_each(|delivery| ledger.replace(Some(delivery), None));
+        ledger.close(self, parts).map(|()| entries)
+    }
+
+    /// As [`RawStream::claim`], for the pending entries from `first` on. It stops at so many that are claimed or deleted, or `looked_at`.
     pub fn claim_idle(
         &mut self,
         parts: &mut dyn Parts,
@@ -220,26 +268,38 @@ impl RawStream {
                 Direction::Forward,
                 count.saturating_add(1),
             )?;
-            let ids = Vec::from_iter(page.iter().take(count).map(|delivery| delivery.id));
-            let mut page = page.into_iter();
-            for (id, item) in ids.iter().copied().zip(self.items(parts, &ids, Mode::Read)?) {
-                if most == 0 {
-                    break;
-                }
-                let mut delivery = page.next();
+            // Items may be large, so it reads only those that it would claim, or that may be gone.
+            let is_idle = |delivery: &Delivery| delivery.idle(claim.now) >= claim.least_idle;
+            let there_from = if page.iter().all(is_idle) { None } else { self.whole_from(parts)? };
+            let concerns =
+                |delivery: &Delivery| is_idle(delivery) || there_from.is_none_or(|id| delivery.id < id);
+            let places =
+                Vec::from_iter((0..count.min(page.len())).filter(|&at| concerns(&page[at])).take(most));
+            let ids = Vec::from_iter(places.iter().map(|&at| page[at].id));
+            let end = if places.len() == most { places[most - 1] + 1 } else { count.min(page.len()) };
+            for (&at, item) in places.iter().zip(self.items(parts, &ids, Mode::Read)?) {
+                let (id, mut delivery) = (page[at].id, Some(page[at].clone()));
                 match item {
                     Some(item) if ledger.claim(id, &mut delivery, &claim) => claimed.entries.push((id, item)),
-                    Some(_) => most += 1,
+                    Some(_) => continue,
                     None => {
                         ledger.replace(delivery, None);
                         claimed.deleted.push(id);
                     }
                 }
-                (most, looked_at) = (most - 1, looked_at - 1);
+                most -= 1;
             }
-            (claimed.next, size) = (page.next().map(|delivery| delivery.id), size.saturating_mul(2));
+            looked_at -= end;
+            (claimed.next, size) =
+                (page.get(end).map(|delivery| delivery.id), end.saturating_mul(2).max(PAGE));
         }
         ledger.close(self, parts).map(|()| claimed)
+    }
+
+    /// It still has each entry that it has had from this id on.
+    fn whole_from(&self, parts: &mut dyn Parts) -> Result<Option<StreamId>> {
+        let first = self.outermost(parts, Direction::Forward)?.map(|(id, _)| id);
+        Ok(first.zip(self.head().greatest_deleted.next()).map(|(first, undeleted)| first.max(undeleted)))
     }
 
     /// Adds a consumer to a group, or notes that it has been seen.

@@ -4,7 +4,7 @@
 //! time a *spill* moves records to the tree, as a rule in a transaction of its own.
 //!
 //! Invariants: a record is in the root or in the tree, never in both. Every entry in the root comes after all in the tree.
-//! Whoever writes a part writes the root too.
+//! Whoever writes a part writes the root too, whose counts are then [those of the tree](OlderRecords::count).
 
 use super::id::StreamId;
 use super::keys::{self, ENTRY, PENDING};
@@ -19,7 +19,7 @@ use crate::tree::node::Node;
 use crate::tree::parts::{PartId, Parts, Split, TOP, fresh_number, malformed};
 use crate::tree::path::{Shape, Target};
 use crate::tree::range::{Direction, Found, Query};
-use crate::tree::root::Root;
+use crate::tree::root::{Holding, Root};
 use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -35,7 +35,9 @@ const NAMES_AHEAD: u32 = 12;
 const MOST_TRIMMED: usize = 2048;
 const MOST_TRIMMED_BYTES: usize = 4 << 20;
 /// What the stored form begins with, unlike the root of a large collection.
-const FORM: u8 = 0;
+const FORM: u8 = 1;
+/// The same, if format 31 wrote it. Its tree may then have lost records that it still counts.
+const UNSURE_FORM: u8 = 0;
 
 #[derive(Clone)]
 pub(super) struct Records {
@@ -44,6 +46,8 @@ pub(super) struct Records {
     /// Its root is the stream's. It is small while it is empty.
     tree: RawMap,
     as_opened: (StreamHead, Node),
+    /// Whether the tree had fewer groups' records than the root said.
+    pub has_lost_groups: bool,
 }
 
 /// What a stream counts. It comes before the recent records.
@@ -77,6 +81,13 @@ pub(in crate::tree) struct OlderRecords {
     pub checksum: u32,
 }
 
+impl OlderRecords {
+    /// How many records the tree has.
+    pub fn count(&self) -> usize {
+        self.of_groups + self.trimmed + self.entries
+    }
+}
+
 /// What follows the id in a stream's root, or is all of it. A missing key has no bytes.
 pub(in crate::tree) fn parse(stored: &Bytes) -> Result<(StreamHead, Node)> {
     if stored.is_empty() {
@@ -86,15 +97,39 @@ pub(in crate::tree) fn parse(stored: &Bytes) -> Result<(StreamHead, Node)> {
         postcard::take_from_bytes::<(u8, StreamHead)>(stored).map_err(|_| malformed())?;
     let (recent, older) = (Node::parse(stored.share(rest))?, head.older);
     // No sum of the counts can overflow.
-    let is_sound =
-        form == FORM && recent.is_leaf() && (older.of_groups | older.trimmed | older.entries) >> 40 == 0;
+    let is_sound = [FORM, UNSURE_FORM].contains(&form)
+        && recent.is_leaf()
+        && (older.of_groups | older.trimmed | older.entries) >> 40 == 0;
     if is_sound { Ok((head, recent)) } else { Err(malformed()) }
 }
 
 impl Records {
-    pub fn open(root: Root) -> Result<Records> {
-        let (head, recent) = parse(&root.schema)?;
-        Ok(Records { as_opened: (head, recent.clone()), head, recent, tree: RawMap::new(root) })
+    pub fn open(parts: &mut dyn Parts, root: Root) -> Result<Records> {
+        let is_unsure = root.schema.first() == Some(&UNSURE_FORM) && !root.is_small();
+        let ((head, recent), tree) = (parse(&root.schema)?, RawMap::new(root));
+        let mut records =
+            Records { as_opened: (head, recent.clone()), head, recent, tree, has_lost_groups: false };
+        if is_unsure {
+            records.recount(parts)?;
+        }
+        Ok(records)
+    }
+
+    /// Takes the counts from the tree, and writes nothing. What it has lost lay before all the entries that still count.
+    fn recount(&mut self, parts: &mut dyn Parts) -> Result<()> {
+        let (said, older) = (self.head.older, &mut self.head.older);
+        if parts.part(self.tree.0.part(TOP), Mode::Read)?.is_none() {
+            self.tree.0.root.set(Holding::Small(Node::empty(0)));
+            *older = OlderRecords::default();
+        } else {
+            let top = self.tree.0.load(parts, TOP, Mode::Read)?;
+            older.of_groups = self.tree.rank(parts, &[ENTRY])?;
+            let left = top.count().checked_sub(older.of_groups).ok_or_else(malformed)?;
+            older.entries = older.entries.min(left);
+            (older.trimmed, older.checksum) = (left - older.entries, Shape::Ranked.checksum(&top));
+        }
+        self.has_lost_groups = older.of_groups < said.of_groups;
+        Ok(())
     }
 
     /// As it was last finished.
@@ -102,8 +137,19 @@ impl Records {
         self.tree.root()
     }
 
+    pub fn into_root(self) -> Root {
+        self.tree.0.root
+    }
+
     pub fn exists(&self) -> bool {
         !self.root().schema.is_empty()
+    }
+
+    pub fn create(&mut self) {
+        if !self.exists() {
+            let stored = self.stored();
+            self.tree.0.root.set_schema(stored);
+        }
     }
 
     pub fn entry_count(&self) -> usize {
@@ -175,6 +221,12 @@ impl Records {
         Ok(rank + self.recent.search(&key).0 - self.first_recent_entry())
     }
 
+    /// How many groups' records a range has.
+    pub fn count(&self, parts: &mut dyn Parts, keys: &Range<Vec<u8>>) -> Result<usize> {
+        let recent = self.recent.search(&keys.end).0 - self.recent.search(&keys.start).0;
+        Ok(recent + self.ranks_of_groups(parts, keys)?.len())
+    }
+
     /// The entries must come after all others.
     pub fn append<'a>(&mut self, entries: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone) -> Result<()> {
         entries.clone().try_for_each(|(key, value)| self.tree.root().check_room(key.len() + value.len()))?;
@@ -210,13 +262,20 @@ impl Records {
     pub fn remove_range(&mut self, parts: &mut dyn Parts, keys: &Range<Vec<u8>>) -> Result<()> {
         self.recent =
             self.recent.splice(self.recent.search(&keys.start).0..self.recent.search(&keys.end).0, []);
-        if self.head.older.of_groups > 0 && !self.tree.is_small() {
-            let ranks = self.tree.rank(parts, &keys.start)?..self.tree.rank(parts, &keys.end)?;
+        let ranks = self.ranks_of_groups(parts, keys)?;
+        if !ranks.is_empty() {
             self.head.older.of_groups = self.head.older.of_groups.saturating_sub(ranks.len());
             self.tree.0.remove_ranks(parts, ranks)?;
             self.note_tree(parts)?;
         }
         Ok(())
+    }
+
+    fn ranks_of_groups(&self, parts: &mut dyn Parts, keys: &Range<Vec<u8>>) -> Result<Range<usize>> {
+        if self.head.older.of_groups == 0 || self.tree.is_small() {
+            return Ok(0..0);
+        }
+        Ok(self.tree.rank(parts, &keys.start)?..self.tree.rank(parts, &keys.end)?)
     }
 
     /// Removes so many of the first entries, however many. If it `may_wait`, a few stay in the tree until a spill.
@@ -235,15 +294,17 @@ impl Records {
         if trimmed == 0 || self.tree.is_small() {
             return Ok(());
         }
+        self.tree.0.find(parts, Target::Rank(of_groups), Mode::Write)?;
+        self.checked_top(parts)?;
         self.tree.0.remove_ranks(parts, of_groups..of_groups + trimmed)?;
         self.head.older.trimmed = 0;
         self.note_tree(parts)
     }
 
-    /// After any change. Returns the root, if that must be stored under `key`.
-    pub fn finish(&mut self, parts: &mut dyn Parts, key: &[u8]) -> Result<Option<&Root>> {
+    /// After any change. Returns whether the root must be stored under `key`.
+    pub fn finish(&mut self, parts: &mut dyn Parts, key: &[u8]) -> Result<bool> {
         if !self.has_changed() {
-            return Ok(None);
+            return Ok(false);
         }
         let (now, before) = (steps(&self.recent), steps(&self.as_opened.1));
         let is_modest = self.recent.size() <= MOST_ROOT_BYTES && self.has_room();
@@ -252,12 +313,13 @@ impl Records {
         if !is_modest || is_due && (now - before > MOST_STEPS_ALONE || !self.ask_for_spill(parts, key, now)) {
             self.spill(parts)?;
         }
-        Ok(Some(self.store()))
+        self.store();
+        Ok(true)
     }
 
     fn has_changed(&self) -> bool {
         let (head, recent) = &self.as_opened;
-        !self.exists() || *head != self.head || recent.bytes != self.recent.bytes
+        self.root().has_changed() || *head != self.head || recent.bytes != self.recent.bytes
     }
 
     /// Whether it has more than this fraction of the trimmed entries that may wait.
@@ -276,12 +338,17 @@ impl Records {
     }
 
     fn store(&mut self) -> &Root {
+        let stored = self.stored();
+        self.as_opened = (self.head, self.recent.clone());
+        self.tree.0.root.set_schema(stored);
+        self.tree.root()
+    }
+
+    fn stored(&self) -> Bytes {
         let room = Vec::with_capacity(size_of::<StreamHead>() + self.recent.bytes.len());
         let mut stored = postcard::to_extend(&(FORM, self.head), room).expect("a vector grows");
         stored.extend_from_slice(&self.recent.bytes);
-        self.as_opened = (self.head, self.recent.clone());
-        self.tree.0.root.set_schema(stored[..].into());
-        self.tree.root()
+        stored[..].into()
     }
 
     fn has_room(&self) -> bool {
@@ -300,8 +367,11 @@ impl Records {
         let (key, hints) = (Arc::<[u8]>::from(key), self.tree.root().hints.clone());
         let stream = Some((key.clone(), steps));
         let body = move |parts: &mut dyn Parts, stored| {
-            let mut records = Records::open(Root::open(&key, Kind::Stream, stored, hints.clone())?)?;
-            if self::steps(&records.recent) > 0 {
+            let mut records = Records::open(parts, Root::open(&key, Kind::Stream, stored, hints.clone())?)?;
+            if records.has_lost_groups {
+                // It has been put back since. Only a writer counts its groups again.
+                return Ok(None);
+            } else if self::steps(&records.recent) > 0 {
                 records.spill(parts)?;
             }
             Ok(records.has_changed().then(|| records.store().bytes()).flatten())
@@ -380,8 +450,14 @@ impl Records {
         if older.of_groups == 0 {
             (older.last_pending, older.has_names) = (None, false);
         }
-        older.checksum = Shape::Ranked.checksum(&self.tree.0.load(parts, TOP, Mode::Write)?);
+        self.head.older.checksum = Shape::Ranked.checksum(&self.checked_top(parts)?);
         Ok(())
+    }
+
+    /// Entries are removed by their ranks, so a wrong count would remove live ones.
+    fn checked_top(&self, parts: &mut dyn Parts) -> Result<Node> {
+        let top = self.tree.0.load(parts, TOP, Mode::Write)?;
+        if top.count() == self.head.older.count() { Ok(top) } else { Err(malformed()) }
     }
 
     /// Whether the tree may have this key, or a later one of its section.

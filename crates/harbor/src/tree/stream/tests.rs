@@ -34,8 +34,12 @@ struct World {
     mirror: Entries,
 }
 
-fn open(root: &Option<Bytes>, hints: Option<Arc<Hints>>) -> RawStream {
-    RawStream::open(Root::open(KEY, Kind::Stream, root.clone(), hints).unwrap()).unwrap()
+fn root_of(root: &Option<Bytes>, hints: Option<Arc<Hints>>) -> Root {
+    Root::open(KEY, Kind::Stream, root.clone(), hints).unwrap()
+}
+
+fn open(root: &Option<Bytes>, parts: &mut MemoryParts) -> RawStream {
+    RawStream::open(parts, root_of(root, None)).unwrap()
 }
 
 fn group_of(stream: &RawStream, parts: &mut MemoryParts) -> Group {
@@ -44,7 +48,7 @@ fn group_of(stream: &RawStream, parts: &mut MemoryParts) -> Group {
 
 /// Also checks what the stream counts.
 fn contents(root: &Option<Bytes>, parts: &mut MemoryParts) -> Model {
-    let stream = open(root, None);
+    let stream = open(root, parts);
     let (entries, group) =
         (stream.range(parts, ALL, Direction::Forward, usize::MAX).unwrap(), group_of(&stream, parts));
     let pending = stream.pending(parts, (&group, None), ALL, usize::MAX, |_| true).unwrap();
@@ -67,9 +71,10 @@ fn contents(root: &Option<Bytes>, parts: &mut MemoryParts) -> Model {
 impl World {
     fn transact<T>(&mut self, body: impl FnOnce(&mut RawStream, &mut MemoryParts) -> Result<T>) -> T {
         self.commit(|world| {
-            let mut stream = open(&world.root, Some(world.hints.clone()));
-            let result = body(&mut stream, &mut world.parts).unwrap();
-            let root = stream.finish(&mut world.parts, KEY).unwrap().and_then(Root::bytes);
+            let root = root_of(&world.root, Some(world.hints.clone()));
+            let (result, root) =
+                RawStream::change(&mut world.parts, (KEY, root), |parts, it| body(it, parts)).unwrap();
+            let root = root.and_then(|root| root.bytes());
             world.spills.extend(world.parts.later_splits.iter_mut().flat_map(std::mem::take));
             (root, result)
         })
@@ -175,8 +180,9 @@ impl World {
             32..36 => {
                 let (span, direction) =
                     (ids[0]..=ids[ids.len() - 1], [Direction::Forward, Direction::Backward][count % 2]);
-                let found =
-                    open(&self.root, None).range(&mut self.parts, span.clone(), direction, count).unwrap();
+                let found = open(&self.root, &mut self.parts)
+                    .range(&mut self.parts, span.clone(), direction, count)
+                    .unwrap();
                 let mut within = Vec::from_iter(known.into_iter().filter(|id| span.contains(id)));
                 (direction == Direction::Backward).then(|| within.reverse());
                 assert!(found.iter().map(|it| it.0).eq(within.into_iter().take(count)));
@@ -328,4 +334,56 @@ fn a_salvage_keeps_only_what_one_state_had() {
             assert!(!remains.is_damaged || !kept.entries.keys().any(is_removed), "seed {seed}");
         }
     }
+}
+
+/// As format 31 did, when a library's trim or acknowledgement gave 0: it wrote to the tree, and left the root.
+fn spoil(world: &mut World, work: impl FnOnce(&mut RawStream, &mut MemoryParts) -> Result<()>) {
+    work(&mut open(&world.root, &mut world.parts), &mut world.parts).unwrap();
+    let mut root = world.root.clone().unwrap().to_vec();
+    let form = root.len() - crate::tree::root::schema_in(&root).len();
+    root[form] = 0;
+    world.root = Some(root[..].into());
+}
+
+#[test]
+fn a_stream_whose_tree_was_written_without_its_root_opens_and_loses_no_more() {
+    let mut spoiled = [0; 2];
+    for seed in 0..60 {
+        let (mut world, mut model, mut rng) = (World::default(), Model::default(), Rng::with_seed(seed));
+        (0..40).for_each(|_| world.step(&mut rng, &mut model));
+        let keep = Keep::Last(model.entries.len() * 9 / 10);
+        (0..world.transact(|it, parts| it.trim(parts, keep, 500, true)))
+            .for_each(|_| _ = model.entries.pop_first());
+        world.transact(|it, _| {
+            it.add(&[(NewId::ByClock(1), [0; 1000]); 1100])
+                .map(|ids| model.entries.extend(ids.unwrap().into_iter().map(|id| (id, vec![0; 1000]))))
+        });
+        let said = open(&world.root, &mut world.parts).head().older.count();
+        if seed % 2 == 0 {
+            let keep = Keep::Last(model.entries.len() - 3);
+            (0..world.transact(|it, parts| it.trim(parts, keep, 3, true)))
+                .for_each(|_| _ = model.entries.pop_first());
+            spoil(&mut world, |it, parts| it.trim(parts, Keep::Last(usize::MAX), 0, false).map(drop));
+        } else {
+            spoil(&mut world, |it, parts| {
+                let group = group_of(it, parts);
+                it.put_group(parts, &group)
+            });
+            model.delivered = StreamId::ZERO;
+        }
+        spoiled[seed as usize % 2] +=
+            usize::from(open(&world.root, &mut world.parts).head().older.count() != said);
+        let root = root_of(&world.root, None);
+        let (_, root) =
+            RawStream::change(&mut world.parts, (KEY, root), |_, _| Ok::<_, crate::Error>(())).unwrap();
+        world.root = root.and_then(|root| root.bytes()).or(world.root);
+        assert!(contents(&world.root, &mut world.parts) == model, "seed {seed}");
+        world.spills.clear();
+        (0..30).for_each(|_| world.step(&mut rng, &mut model));
+        assert!(
+            contents(&world.root, &mut world.parts) == model && world.mirror == model.entries,
+            "seed {seed}"
+        );
+    }
+    assert!(spoiled.iter().all(|&count| count > 20), "{spoiled:?}");
 }

@@ -12,12 +12,17 @@ use harbor::{Mode, StreamId};
 /// `XAUTOCLAIM` looks at so many pending entries for each that it may claim.
 const LOOKS_FOR_EACH: usize = 10;
 
-/// The stream and the group that follow a command's name.
-fn open(keyspace: &mut Keyspace, args: &[Arg], mode: Mode) -> Outcome<(RawStream, Group)> {
-    let stream = keyspace.stream(&args[1])?;
+/// The group that follows a command's name and its key.
+fn group_in(keyspace: &mut Keyspace, stream: &RawStream, args: &[Arg], mode: Mode) -> Outcome<Group> {
     let (key, name) = (quoted(client_name(&args[1])), quoted(&args[2]));
     let group = stream.group(keyspace, &args[2], mode)?;
-    Ok((stream, group.ok_or_else(|| format!("NOGROUP No such key '{key}' or consumer group '{name}'"))?))
+    Ok(group.ok_or_else(|| format!("NOGROUP No such key '{key}' or consumer group '{name}'"))?)
+}
+
+/// Only to look at them.
+fn open(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome<(RawStream, Group)> {
+    let stream = keyspace.stream(&args[1])?;
+    group_in(keyspace, &stream, args, Mode::Read).map(|group| (stream, group))
 }
 
 /// For those that follow a subcommand.
@@ -50,47 +55,47 @@ pub fn xgroup(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
             _ => return Err(misused(args)),
         }
     }
-    let mut stream = keyspace.stream(key)?;
-    if !stream.exists() && !makes_stream {
-        return Err(
+    keyspace.change_stream(key, |keyspace, stream| {
+        if !stream.exists() && !makes_stream {
+            return Err(
             "ERR The XGROUP subcommand requires the key to exist. Note that for CREATE you may want to use \
             the MKSTREAM option to create an empty stream automatically."
                 .into(),
         );
-    }
-    let last = args.get(4).filter(|id| *id == b"$").map(|_| stream.head().last_id);
-    let reply = match (subcommand, stream.group(keyspace, name, Mode::Write)?) {
-        (b"create", _) if args.len() > 8 => return Err(misused(args)),
-        (b"create", old) => {
-            let group = Group::new(name, last.map_or_else(|| id(&args[4]), Ok)?, read);
-            old.map_or(Ok(()), |_| Err("BUSYGROUP Consumer Group name already exists"))?;
-            stream.put_group(keyspace, &group).map(|()| Reply::OK)?
         }
-        (b"destroy", None) => Reply::flag(false),
-        (b"destroy", Some(_)) => stream.remove_group(keyspace, name).map(|()| Reply::flag(true))?,
-        (_, None) => return Err(no_such_group(args)),
-        (b"setid", _) if args.len() > 7 => return Err(misused(args)),
-        (b"setid", Some(mut group)) => {
-            (group.last_delivered, group.entries_read) =
-                (last.map_or_else(|| loose_id(&args[4], 0), Ok)?, read);
-            stream.put_group(keyspace, &group).map(|()| Reply::OK)?
-        }
-        (b"delconsumer", Some(group)) => Reply::count(stream.remove_consumer(keyspace, group, &args[4])?),
-        (_, Some(group)) if stream.consumer(keyspace, &group, &args[4])?.is_some() => Reply::flag(false),
-        (_, Some(group)) => {
-            let now = keyspace.clock();
-            stream.see_consumer(keyspace, group, &args[4], now).map(|()| Reply::flag(true))?
-        }
-    };
-    keyspace.save_stream(key, stream).map(|()| reply)
+        let last = args.get(4).filter(|id| *id == b"$").map(|_| stream.head().last_id);
+        Ok(match (subcommand, stream.group(keyspace, name, Mode::Write)?) {
+            (b"create", _) if args.len() > 8 => return Err(misused(args)),
+            (b"create", old) => {
+                let group = Group::new(name, last.map_or_else(|| id(&args[4]), Ok)?, read);
+                old.map_or(Ok(()), |_| Err("BUSYGROUP Consumer Group name already exists"))?;
+                stream.put_group(keyspace, &group).map(|()| Reply::OK)?
+            }
+            (b"destroy", None) => Reply::flag(false),
+            (b"destroy", Some(_)) => stream.remove_group(keyspace, name).map(|()| Reply::flag(true))?,
+            (_, None) => return Err(no_such_group(args)),
+            (b"setid", _) if args.len() > 7 => return Err(misused(args)),
+            (b"setid", Some(mut group)) => {
+                (group.last_delivered, group.entries_read) =
+                    (last.map_or_else(|| loose_id(&args[4], 0), Ok)?, read);
+                stream.put_group(keyspace, &group).map(|()| Reply::OK)?
+            }
+            (b"delconsumer", Some(group)) => Reply::count(stream.remove_consumer(keyspace, group, &args[4])?),
+            (_, Some(group)) if stream.consumer(keyspace, &group, &args[4])?.is_some() => Reply::flag(false),
+            (_, Some(group)) => {
+                let now = keyspace.clock();
+                stream.see_consumer(keyspace, group, &args[4], now).map(|()| Reply::flag(true))?
+            }
+        })
+    })
 }
 
 pub fn xack(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let mut stream = keyspace.stream(&args[1])?;
-    let Some(group) = stream.group(keyspace, &args[2], Mode::Write)? else { return Ok(Reply::count(0)) };
-    let ids = args[3..].iter().map(|arg| id(arg)).collect::<Outcome<Vec<_>>>()?;
-    let count = stream.acknowledge(keyspace, group, &ids)?;
-    keyspace.save_stream(&args[1], stream).map(|()| Reply::count(count))
+    keyspace.change_stream(&args[1], |keyspace, stream| {
+        let Some(group) = stream.group(keyspace, &args[2], Mode::Write)? else { return Ok(Reply::count(0)) };
+        let ids = args[3..].iter().map(|arg| id(arg)).collect::<Outcome<Vec<_>>>()?;
+        Ok(Reply::count(stream.acknowledge(keyspace, group, &ids)?))
+    })
 }
 
 pub fn xpending(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -102,7 +107,7 @@ pub fn xpending(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     };
     let [first, last, limit, rest @ ..] = rest else { return Err(SYNTAX.into()) };
     let (limit, ids, now) = (count(limit)?, interval(first, last)?, keyspace.clock());
-    let (stream, group) = open(keyspace, args, Mode::Read)?;
+    let (stream, group) = open(keyspace, args)?;
     let whose = (&group, rest.first().map(|name| &name[..]));
     let pending = stream.pending(keyspace, whose, ids, limit, |delivery| delivery.idle(now) >= least_idle)?;
     keyspace.hold_reply(5 * pending.len())?;
@@ -115,7 +120,7 @@ pub fn xpending(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 fn summary(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let (stream, group) = open(keyspace, args, Mode::Read)?;
+    let (stream, group) = open(keyspace, args)?;
     let Some([first, last]) = stream.pending_span(keyspace, &group)? else {
         return Ok(Reply::Array(vec![Reply::count(0), Reply::Nil, Reply::Nil, Reply::NilArray]));
     };
@@ -130,7 +135,11 @@ fn summary(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn xclaim(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let ((mut stream, mut group), now) = (open(keyspace, args, Mode::Write)?, keyspace.clock());
+    keyspace.change_stream(&args[1], |keyspace, stream| claim_in(keyspace, stream, args))
+}
+
+fn claim_in(keyspace: &mut Keyspace, stream: &mut RawStream, args: &[Arg]) -> Outcome {
+    let (mut group, now) = (group_in(keyspace, stream, args, Mode::Write)?, keyspace.clock());
     let mut claim = Claim::new(&args[3], now, number(&args[4], "min-idle-time", "XCLAIM")?);
     let ids = Vec::from_iter(args[5..].iter().map_while(|arg| id(arg).ok()));
     let (mut options, mut last) = (&args[5 + ids.len()..], StreamId::ZERO);
@@ -153,7 +162,6 @@ pub fn xclaim(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     claim.delivered = Some(claim.delivered).filter(|time| (0..now).contains(time)).unwrap_or(now);
     group.last_delivered = group.last_delivered.max(last);
     let claimed = stream.claim(keyspace, group, &ids, claim)?;
-    keyspace.save_stream(&args[1], stream)?;
     as_claimed(keyspace, &claimed, claim)
 }
 
@@ -171,9 +179,10 @@ pub fn xautoclaim(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
             _ => return Err(SYNTAX.into()),
         }
     }
-    let (mut stream, group) = open(keyspace, args, Mode::Write)?;
-    let found = stream.claim_idle(keyspace, group, first, (most, most * LOOKS_FOR_EACH), claim)?;
-    keyspace.save_stream(&args[1], stream)?;
+    let found = keyspace.change_stream(&args[1], |keyspace, stream| {
+        let group = group_in(keyspace, stream, args, Mode::Write)?;
+        Ok(stream.claim_idle(keyspace, group, first, (most, most * LOOKS_FOR_EACH), claim)?)
+    })?;
     let deleted = Reply::Array(found.deleted.into_iter().map(shown).collect());
     Ok(Reply::Array(vec![
         shown(found.next.unwrap_or_default()),

@@ -159,40 +159,44 @@ pub fn xadd(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     if new_id == Some(NewId::Exactly(StreamId::ZERO)) {
         return Err("ERR The ID specified in XADD must be greater than 0-0".into());
     }
-    let mut stream = keyspace.stream(key)?;
-    if trimming.needs_stream && !stream.exists() {
-        return Ok(Reply::Nil);
-    } else if stream.head().last_id == StreamId::MAX {
-        return Err("ERR The stream has exhausted the last possible ID, unable to add more items".into());
+    let (reply, trimmed) = keyspace.change_stream(key, |keyspace, stream| {
+        if trimming.needs_stream && !stream.exists() {
+            return Ok((Reply::Nil, 0));
+        } else if stream.head().last_id == StreamId::MAX {
+            return Err("ERR The stream has exhausted the last possible ID, unable to add more items".into());
+        }
+        let stored = fields::to_stored(pairs);
+        check_item_size(key, ENTRY_OVERHEAD + stored.len())?;
+        let new_id = new_id.unwrap_or_else(|| NewId::ByClock(keyspace.clock().max(0) as u64));
+        let ids = stream.add(&[(new_id, stored)])?;
+        let ids =
+            ids.ok_or("ERR The ID specified in XADD is equal or smaller than the target stream top item")?;
+        let trimmed =
+            trimming.keep.map_or(Ok(0), |keep| stream.trim(keyspace, keep, trimming.most(), true))?;
+        Ok((shown(ids[0]), trimmed))
+    })?;
+    if trimmed > 0 {
+        keyspace.note_removal();
     }
-    let stored = fields::to_stored(pairs);
-    check_item_size(key, ENTRY_OVERHEAD + stored.len())?;
-    let new_id = new_id.unwrap_or_else(|| NewId::ByClock(keyspace.clock().max(0) as u64));
-    let ids = stream.add(&[(new_id, stored)])?;
-    let ids =
-        ids.ok_or("ERR The ID specified in XADD is equal or smaller than the target stream top item")?;
-    if let Some(keep) = trimming.keep {
-        stream.trim(keyspace, keep, trimming.most(), true)?;
-    }
-    keyspace.save_stream(key, stream).map(|()| shown(ids[0]))
+    Ok(reply)
 }
 
 pub fn xtrim(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (trimming, _) = Trimming::parse(&mut &args[2..], false)?;
-    let mut stream = keyspace.stream(&args[1])?;
-    let Some(keep) = trimming.keep.filter(|_| stream.exists()) else { return Ok(Reply::count(0)) };
-    let count = stream.trim(keyspace, keep, trimming.most(), trimming.is_approximate)?;
-    keyspace.save_stream(&args[1], stream).map(|()| Reply::count(count))
+    keyspace.change_stream(&args[1], |keyspace, stream| {
+        let trim = |keep| stream.trim(keyspace, keep, trimming.most(), trimming.is_approximate);
+        Ok(Reply::count(trimming.keep.map_or(Ok(0), trim)?))
+    })
 }
 
 pub fn xdel(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let mut stream = keyspace.stream(&args[1])?;
-    if !stream.exists() {
-        return Ok(Reply::count(0));
-    }
-    let count =
-        stream.delete(keyspace, &args[2..].iter().map(|arg| id(arg)).collect::<Outcome<Vec<_>>>()?)?;
-    keyspace.save_stream(&args[1], stream).map(|()| Reply::count(count))
+    keyspace.change_stream(&args[1], |keyspace, stream| {
+        if !stream.exists() {
+            return Ok(Reply::count(0));
+        }
+        let ids = args[2..].iter().map(|arg| id(arg)).collect::<Outcome<Vec<_>>>()?;
+        Ok(Reply::count(stream.delete(keyspace, &ids)?))
+    })
 }
 
 pub fn xlen(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -231,17 +235,20 @@ pub fn xsetid(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
             return Err(SYNTAX.into());
         }
     }
-    let mut stream = Some(keyspace.stream(&args[1])?).filter(|stream| stream.exists()).ok_or(NO_SUCH_KEY)?;
-    if stream.outermost(keyspace, Direction::Backward)?.is_some_and(|(top, _)| last < top) {
-        return refusal("the target stream top item");
-    } else if added.is_some_and(|added| added < stream.length() as u64) {
-        return Err(
-            "ERR The entries_added specified in XSETID is smaller than the target stream length".into()
-        );
-    }
-    stream.set_head(keyspace, |head| {
-        (head.last_id, head.entries_added) = (last, added.unwrap_or(head.entries_added));
-        head.greatest_deleted = if deleted == StreamId::ZERO { head.greatest_deleted } else { deleted };
-    })?;
-    keyspace.save_stream(&args[1], stream).map(|()| Reply::OK)
+    keyspace.change_stream(&args[1], |keyspace, stream| {
+        if !stream.exists() {
+            return Err(NO_SUCH_KEY.into());
+        } else if stream.outermost(keyspace, Direction::Backward)?.is_some_and(|(top, _)| last < top) {
+            return refusal("the target stream top item");
+        } else if added.is_some_and(|added| added < stream.length() as u64) {
+            return Err(
+                "ERR The entries_added specified in XSETID is smaller than the target stream length".into()
+            );
+        }
+        stream.set_head(keyspace, |head| {
+            (head.last_id, head.entries_added) = (last, added.unwrap_or(head.entries_added));
+            head.greatest_deleted = if deleted == StreamId::ZERO { head.greatest_deleted } else { deleted };
+        })?;
+        Ok(Reply::OK)
+    })
 }

@@ -6,6 +6,7 @@ use crate::commands::{Command, Keys, Request, bounded};
 use crate::error::{Outcome, SYNTAX, quoted};
 use crate::keyspace::{Keyspace, client_name};
 use crate::resp::{Arg, Reply, parse_integer};
+use harbor::collections::raw::stream::RawStream;
 use harbor::{Mode, StreamId};
 use std::ops::Range;
 use std::time::Duration;
@@ -89,28 +90,26 @@ impl<'a> Reading<'a> {
 
     /// `None` if the stream has nothing for it.
     fn read(&self, keyspace: &mut Keyspace, key: &[u8], start: StreamId) -> Outcome<Option<Reply>> {
-        let (mut stream, now) = (keyspace.stream(key)?, keyspace.clock());
         let found = match self.group {
-            None => stream.after(keyspace, start, self.limit)?,
+            None => keyspace.stream(key)?.after(keyspace, start, self.limit)?,
             Some((name, consumer)) => {
-                let group = stream.group(keyspace, name, Mode::Write)?.unwrap_or_default();
+                let taker = (&consumer[..], keyspace.clock());
+                let group = |keyspace: &mut Keyspace, stream: &RawStream| {
+                    stream.group(keyspace, name, Mode::Write).map(Option::unwrap_or_default)
+                };
                 if let Some(first) = start.next() {
-                    let found = stream.deliver_again(
-                        keyspace,
-                        group,
-                        (consumer, now),
-                        first..=StreamId::MAX,
-                        self.limit,
-                    )?;
-                    keyspace.save_stream(key, stream)?;
+                    let found = keyspace.change_stream(key, |keyspace, stream| {
+                        let group = group(keyspace, stream)?;
+                        Ok(stream.deliver_again(keyspace, group, taker, first..=StreamId::MAX, self.limit)?)
+                    })?;
                     keyspace.hold_reply(5 * found.len())?;
                     let found = found.iter().map(|(id, stored)| entry(*id, stored.as_deref()));
                     return Ok(Some(Reply::Array(bounded(found)?)));
                 }
-                let found =
-                    stream.deliver(keyspace, group, (consumer, now), self.limit, self.needs_acknowledging)?;
-                keyspace.save_stream(key, stream)?;
-                found
+                keyspace.change_stream(key, |keyspace, stream| {
+                    let group = group(keyspace, stream)?;
+                    Ok(stream.deliver(keyspace, group, taker, self.limit, self.needs_acknowledging)?)
+                })?
             }
         };
         (!found.is_empty()).then(|| entries(keyspace, &found)).transpose()
