@@ -8,7 +8,7 @@ from typing import Generic, TypeVar
 
 from . import _native
 from ._codec import Codec
-from ._errors import TimedOut
+from ._errors import MissedMessages, TimedOut
 from ._results import wait_async, wait_until
 
 T = TypeVar("T")
@@ -36,39 +36,45 @@ class Subscriber(Generic[T]):
     dropped messages before this has read past them, it raises `MissedMessages`, and can go on from the present.
     """
 
-    __slots__ = ("_inbox", "_type", "_asked", "_at_hand")
+    __slots__ = ("_inbox", "_type", "_batches", "_at_hand")
 
     def __init__(self, inbox: _native.Inbox, type: object) -> None:
         self._inbox, self._type = inbox, type
-        self._at_hand: deque[tuple[bytes, _native.Unread]] = deque()
-        # A call that has timed out leaves its question to the next.
-        self._asked: _native.Answers | None = None
+        # How many it has taken. A call that is interrupted asks for the same one again.
+        self._batches = 0
+        self._at_hand: deque[tuple[bytes, _native.Unread] | MissedMessages] = deque()
 
     def next(self, timeout: float | None = None) -> Message[T]:
         """Blocks for the next message. If none has come after `timeout` seconds, it raises `TimedOut`."""
-        end = time.monotonic() + (math.inf if timeout is None else timeout)
         if not self._at_hand:
-            asked = self._take_question()
-            if (answer := wait_until(asked, end)) is None:
-                self._asked = asked
+            end = time.monotonic() + (math.inf if timeout is None else timeout)
+            if (answer := wait_until(self._inbox.batch(self._batches + 1), end)) is None:
                 raise TimedOut("no message has come before the timeout")
-            self._at_hand = deque(answer[0])
-        return Message(*self._at_hand.popleft(), self._type)
+            self._at_hand, self._batches = deque(answer[0]), self._batches + 1
+        # A signal's handler may raise at any call. So the last steps make none, and cannot be shared with `__anext__`.
+        message = self._first()
+        del self._at_hand[0]
+        return message
 
     def __iter__(self) -> "Subscriber[T]":
         return self
 
-    def __next__(self) -> Message[T]:
-        return self.next()
+    __next__ = next
 
     def __aiter__(self) -> "Subscriber[T]":
         return self
 
     async def __anext__(self) -> Message[T]:
         if not self._at_hand:
-            self._at_hand = deque(await wait_async(self._take_question()))
-        return Message(*self._at_hand.popleft(), self._type)
+            batch = await wait_async(self._inbox.batch(self._batches + 1))
+            self._at_hand, self._batches = deque(batch), self._batches + 1
+        message = self._first()
+        del self._at_hand[0]
+        return message
 
-    def _take_question(self) -> _native.Answers:
-        asked, self._asked = self._asked, None
-        return asked or self._inbox.next_messages()
+    def _first(self) -> Message[T]:
+        first = self._at_hand[0]
+        if isinstance(first, MissedMessages):
+            del self._at_hand[0]
+            raise first
+        return Message(*first, self._type)

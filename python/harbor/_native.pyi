@@ -72,7 +72,7 @@ class State:
 
 @final
 class Inbox:
-    def next_messages(self) -> Answers: ...
+    def batch(self, number: int) -> Answers: ...
 
 @final
 class Unread:

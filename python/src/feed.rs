@@ -8,7 +8,8 @@ use ciborium::Value;
 use futures_channel::oneshot;
 use harbor::collections::{AnyKey, Item};
 use harbor::feed::{Change, Commit, Edit, End, Position};
-use harbor::{Failure, Harbor, Message, Result, Subscriber};
+use harbor::{Error, Failure, Harbor, Message, Result, Subscriber};
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use std::sync::{Arc, Mutex, mpsc};
@@ -47,9 +48,18 @@ pub fn present_position(harbor: Harbor) -> Answers {
     })
 }
 
+/// A signal that comes while a batch is made into objects has that done again, so it is short.
+const BATCH_MESSAGES: usize = 256;
+
 /// The other end is `harbor/_messages.py`.
 #[pyclass(frozen, module = "harbor._native")]
-pub struct Inbox(ParentOnly<Arc<Mutex<Subscriber>>>);
+pub struct Inbox(ParentOnly<Arc<Mutex<Batches>>>);
+
+struct Batches {
+    subscriber: Subscriber,
+    /// The last, with its number. `None` stands for the messages that were missed.
+    last: (u64, Arc<[Option<Message>]>),
+}
 
 /// Gives an [`Inbox`] of those channels, or with none of all that have the prefix.
 pub fn subscribe(harbor: Harbor, channels: Vec<Vec<u8>>, prefix: Vec<u8>) -> Answers {
@@ -58,25 +68,34 @@ pub fn subscribe(harbor: Harbor, channels: Vec<Vec<u8>>, prefix: Vec<u8>) -> Ans
             true => harbor.subscribe_by_prefix_async(prefix).await?,
             false => harbor.subscribe_async(channels).await?,
         };
-        let subscriber = Arc::new(Mutex::new(subscriber));
+        let subscriber = Arc::new(Mutex::new(Batches { subscriber, last: Default::default() }));
         Ok(made(move |py| Ok(Bound::new(py, Inbox(ParentOnly::new(subscriber.clone())))?.into_any())))
     })
 }
 
 #[pymethods]
 impl Inbox {
-    /// Gives `(channel, value)` for one message or more.
-    fn next_messages(&self) -> PyResult<Answers> {
-        let subscriber = self.0.get()?.clone();
+    /// Gives `(channel, value)` for one message or more, or a `MissedMessages`. Batches count from 1, and each is kept
+    /// until the next is asked for.
+    fn batch(&self, number: u64) -> PyResult<Answers> {
+        let batches = self.0.get()?.clone();
         Ok(answer(std::future::poll_fn(move |context| {
-            let mut subscriber = subscriber.lock().expect("no subscriber panics");
-            let first = ready!(std::pin::pin!(subscriber.next_async()).poll(context))
-                .ok_or(Failure::Unavailable)??;
-            let messages =
-                Vec::from_iter([first].into_iter().chain(std::iter::from_fn(|| subscriber.next_at_hand())));
+            let Batches { subscriber, last } = &mut *batches.lock().expect("no subscriber panics");
+            if last.0 != number {
+                let first = match ready!(std::pin::pin!(subscriber.next_async()).poll(context)) {
+                    Some(Err(Error::MissedMessages)) => None,
+                    next => Some(next.ok_or(Failure::Unavailable)??),
+                };
+                let rest = std::iter::from_fn(|| subscriber.next_at_hand()).take(BATCH_MESSAGES - 1);
+                *last = (number, [first].into_iter().chain(rest.map(Some)).collect());
+            }
+            let messages = last.1.clone();
             Poll::Ready(Ok(made(move |py| {
-                let pair = |it: &Message| (it.channel.clone(), Unread(it.value.clone()));
-                Vec::from_iter(messages.iter().map(pair)).into_pyobject(py)
+                let item = |message: &Option<Message>| match message {
+                    Some(it) => (it.channel.clone(), Unread(it.value.clone())).into_py_any(py),
+                    None => Ok(to_exception(py, Error::MissedMessages).into_value(py).into_any()),
+                };
+                messages.iter().map(item).collect::<PyResult<Vec<_>>>()?.into_pyobject(py)
             })))
         })))
     }

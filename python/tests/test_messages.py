@@ -1,7 +1,11 @@
 """Publishing in transactions, and subscribing."""
 
 import asyncio
+import contextlib
+import itertools
+import sys
 from dataclasses import dataclass
+from typing import Any
 
 import pytest
 
@@ -50,3 +54,38 @@ def test_a_task_that_gives_up_waiting_loses_no_message(node: Harbor) -> None:
         return heard
 
     assert asyncio.run(listen()) == [*range(200)]
+
+
+@pytest.mark.parametrize("in_asyncio", [False, True])
+def test_bug_3016_a_subscriber_may_be_interrupted_wherever_a_signal_is_handled(
+    node: Harbor, in_asyncio: bool
+) -> None:
+    tides, heard, interruptions = node.subscribe("tides", type=int), list[int](), 0
+
+    async def hear(interrupted_at: int) -> None:
+        steps = itertools.count()
+
+        def interrupt(frame: Any, event: str, argument: object) -> None:
+            nonlocal interruptions
+            is_harbors = frame.f_globals["__name__"].startswith("harbor.")
+            if is_harbors and event in ("call", "c_return") and next(steps) == interrupted_at:
+                interruptions += 1
+                raise InterruptedError
+
+        with contextlib.suppress(InterruptedError):
+            sys.setprofile(interrupt)
+            try:
+                message = await anext(tides) if in_asyncio else next(tides)
+            finally:
+                sys.setprofile(None)
+            heard.append(message.value)
+
+    async def listen() -> None:
+        for tide in range(0, 120, 2):
+            await node.submit(lambda tx: [tx.publish("tides", tide), tx.publish("tides", tide + 1)])  # noqa: B023
+            await hear(tide // 2)
+            while len(heard) < tide + 2:
+                heard.append(tides.next(timeout=20).value)
+
+    asyncio.run(listen())
+    assert heard == [*range(120)] and interruptions > 5

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use harbor::{Config, Harbor, NodeConfig, NodeId, QueuedStderr};
 use harbor_admin::cluster::{self, CONFIG_FILE, addresses};
 use harbor_admin::server::Endpoint;
+use harbor_redis::Server;
 use rustix::process::{Pid, Signal};
 use std::io::IsTerminal;
 use std::net::TcpListener;
@@ -82,7 +83,7 @@ pub fn run(args: NodeArgs) -> Result<()> {
     #[cfg(feature = "bench")]
     if config.test_guests.contains(&me.id) {
         let guest = harbor_bench::start_test_guest(&config, me.id)?;
-        start_admin_thread(&guest, listen(&me.metrics, "metrics")?, &file)?;
+        start_admin_thread(&guest, listen(&me.metrics, "metrics")?, &file, None)?;
         return Ok(guest.wait()?);
     }
 
@@ -93,12 +94,13 @@ pub fn run(args: NodeArgs) -> Result<()> {
     if let Some(_lock) = folder_lock {
         save_addresses(&args, &file)?;
     }
-    let _redis = resp.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
+    let redis = resp.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
     harbor.serve_guests(Some(file.clone()))?;
-    start_admin_thread(&harbor, metrics, &file)?;
+    start_admin_thread(&harbor, metrics, &file, redis.as_ref())?;
     announce(&harbor, &me);
 
     harbor.wait()?;
+    drop(redis);
     tracing::info!("stopped");
     Ok(())
 }
@@ -187,7 +189,12 @@ fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {
 }
 
 /// One thread for the HTTP port and for signals. Both are in place when this returns.
-fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_file: &Path) -> Result<()> {
+fn start_admin_thread(
+    harbor: &Harbor,
+    listener: Option<TcpListener>,
+    config_file: &Path,
+    redis: Option<&Server>,
+) -> Result<()> {
     let endpoint = Endpoint::new(harbor.clone(), Some(config_file.to_owned()))?.with_build(crate::BUILD);
     #[cfg(feature = "bench")]
     let endpoint = if harbor.config().test_cluster {
@@ -204,13 +211,17 @@ fn start_admin_thread(harbor: &Harbor, listener: Option<TcpListener>, config_fil
     }
     let _inside = runtime.enter();
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let stopper = stop_on_signal(harbor.clone(), signals);
+    let stopper = stop_on_signal(harbor.clone(), redis.map(Server::hurrier), signals);
     thread::Builder::new().name("admin".into()).spawn(move || runtime.block_on(stopper))?;
     Ok(())
 }
 
 /// The first signal asks for a graceful end. A second does not wait for that, which is safe too.
-async fn stop_on_signal(harbor: Harbor, [mut terminate, mut interrupt]: [tokio::signal::unix::Signal; 2]) {
+async fn stop_on_signal(
+    harbor: Harbor,
+    hurry_redis: Option<impl Fn()>,
+    [mut terminate, mut interrupt]: [tokio::signal::unix::Signal; 2],
+) {
     let mut next_signal = async || {
         futures_util::future::select(Box::pin(terminate.recv()), Box::pin(interrupt.recv())).await;
     };
@@ -223,6 +234,7 @@ async fn stop_on_signal(harbor: Harbor, [mut terminate, mut interrupt]: [tokio::
         return harbor.halt();
     }
     next_signal().await;
+    hurry_redis.inspect(|hurry| hurry());
     harbor.halt();
 }
 

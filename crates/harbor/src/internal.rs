@@ -258,6 +258,11 @@ impl<'a> Internal<'a> {
         self.0.runtime().driver.lock().node.is_cut_off()
     }
 
+    /// Whether it has begun to stop, or has stopped.
+    pub fn is_stopping(self) -> bool {
+        self.0.runtime().inbox.is_draining()
+    }
+
     /// How many keys database 0 has in one consistent state.
     pub fn count_keys(self) -> Result<u64> {
         self.0.count_keys()

@@ -4,7 +4,7 @@
 //! publishes its answer. A [`Roll`] lists those nodes, so that the asker knows whom to wait for. It strikes off any that stays
 //! silent, and one that is alive after all lists itself again.
 
-use crate::commands::filter::Glob;
+use crate::commands::glob::Glob;
 use crate::commands::publishing::SHARD;
 use crate::error::{Outcome, SYNTAX};
 use crate::keyspace::reserved_key;
@@ -78,11 +78,7 @@ impl Sought {
     }
 
     /// Of one node's channels, under the names by which they are published.
-    pub fn among<'a>(
-        &self,
-        all: impl Iterator<Item = &'a Vec<u8>>,
-        count: impl Fn(&[u8]) -> usize,
-    ) -> Counts {
+    pub fn among<'a>(&self, all: impl Iterator<Item = &'a [u8]>, count: impl Fn(&[u8]) -> usize) -> Counts {
         let prefix = |are_shards: bool| if are_shards { SHARD } else { &[] };
         match self {
             Sought::Patterns | Sought::Clients => Counts::new(),

@@ -126,6 +126,12 @@ impl Subscriber {
         Subscriber { cursor, channels: None, at_hand: VecDeque::new(), present: None }
     }
 
+    /// While it waits: it has given every message before this.
+    #[doc(hidden)]
+    pub fn reached(&self) -> Position {
+        self.cursor.position
+    }
+
     /// The next message, for any executor. None is lost if the future is dropped.
     pub async fn next_async(&mut self) -> Option<Result<Message>> {
         std::future::poll_fn(|context| self.poll(context)).await

@@ -1,7 +1,7 @@
 //! Commands whose replies depend on no state, and so need no transaction.
 
 use super::args::is;
-use super::filter::Glob;
+use super::glob::Glob;
 use crate::error::{Error, Outcome, SYNTAX, quoted};
 use crate::resp::{Arg, Reply};
 use std::time::{Duration, SystemTime};

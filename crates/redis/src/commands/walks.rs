@@ -1,7 +1,8 @@
 //! Commands over all keys. No transaction can hold every object, so these read what the homes hold.
 
 use super::args::is;
-use super::filter::{Filter, Glob, page, parse_cursor};
+use super::filter::{Filter, page, parse_cursor};
+use super::glob::Glob;
 use super::{Command, Keys};
 use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
 use crate::keyspace::{Database, Keyspace, client_name, type_name};
@@ -61,8 +62,8 @@ pub fn keys(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
 pub static KEYS_IN_SCRIPT: Command = Command::reading("keys", 2, Keys::None, keys_in_script);
 
 fn keys_in_script(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let (pattern, literal) = (Glob::new(&args[1])?, args[1].split(|byte| b"*?[\\".contains(byte)).next());
-    Ok(Reply::bulks(keyspace.keys(literal.unwrap_or_default(), |key| pattern.matches(key))?))
+    let pattern = Glob::new(&args[1])?;
+    Ok(Reply::bulks(keyspace.keys(Glob::prefix_of(&args[1]), |key| pattern.matches(key))?))
 }
 
 /// The homes keep count of database 0 alone.

@@ -4,7 +4,7 @@ mod parser;
 mod reply;
 
 pub use parser::{Parser, sent_bytes, weight};
-pub use reply::{Protocol, Reply};
+pub use reply::{Protocol, Reply, write_bulk};
 
 /// One word of a request.
 pub type Arg = Vec<u8>;

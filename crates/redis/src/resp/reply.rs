@@ -44,6 +44,13 @@ pub enum Protocol {
     Resp3,
 }
 
+impl Protocol {
+    /// Begins a message to a subscriber, or a confirmation, that has so many items.
+    pub fn begin_push(self, items: usize, out: &mut impl Write) -> io::Result<()> {
+        write!(out, "{}{items}\r\n", if self == Protocol::Resp3 { '>' } else { '*' })
+    }
+}
+
 impl Reply {
     pub const OK: Reply = Reply::Status(Cow::Borrowed("OK"));
     /// What any reply costs in memory, beyond its bytes.
@@ -161,7 +168,7 @@ fn write_line(kind: char, bytes: &[u8], out: &mut impl Write) -> io::Result<()> 
     out.write_all(&Vec::from_iter([kind as u8].into_iter().chain(blanked).chain(*b"\r\n")))
 }
 
-fn write_bulk(bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
+pub fn write_bulk(bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
     write!(out, "${}\r\n", bytes.len())?;
     out.write_all(bytes)?;
     out.write_all(b"\r\n")

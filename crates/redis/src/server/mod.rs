@@ -26,18 +26,20 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
-use tokio::sync::oneshot;
+use std::time::{Duration, Instant};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-/// How long a stopping server lets connections send the replies that they owe.
-const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+/// How often a stopping server looks whether any client still reads.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 const HANDSHAKE_THREADS: usize = 4;
 
-/// Dropping it stops listening, and closes every connection.
+/// Dropping it stops listening, and closes every connection. It blocks until the clients have the replies that they are owed,
+/// or none has read anything for 10 seconds.
 pub struct Server {
     address: SocketAddr,
+    has_no_time: Arc<Notify>,
     /// Dropping the sender stops the thread.
     listening: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
@@ -55,6 +57,7 @@ struct Listener {
     shared: Arc<Shared>,
     slots: Arc<Slots>,
     most_connections: usize,
+    has_no_time: Arc<Notify>,
     loops: Loops,
 }
 
@@ -80,17 +83,30 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
         strangers_buffers: Pool::new(limits::OWN_STRANGER_BYTES, limits::SHARED_STRANGER_BYTES),
     });
     let most_connections = config.connection_limits().resp;
-    let server = Listener { shared, slots: Arc::default(), most_connections, loops: Loops::default() };
+    let (slots, has_no_time) = (Arc::default(), Arc::<Notify>::default());
+    let server = Listener {
+        shared,
+        slots,
+        most_connections,
+        has_no_time: has_no_time.clone(),
+        loops: Loops::default(),
+    };
     // The standard library's backlog of 128 would drop some of a pool's connections, for a second each.
     rustix::net::listen(&listener, 1024).map_err(|errno| cannot(errno.into()))?;
     listener.set_nonblocking(true).map_err(cannot)?;
     let listening = server.start(listener).map_err(cannot)?;
-    Ok(Server { address, listening: Some(listening) })
+    Ok(Server { address, has_no_time, listening: Some(listening) })
 }
 
 impl Server {
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Once the result has been called, dropping the server waits for no client.
+    pub fn hurrier(&self) -> impl Fn() + Send + use<> {
+        let has_no_time = self.has_no_time.clone();
+        move || has_no_time.notify_one()
     }
 }
 
@@ -125,12 +141,25 @@ impl Listener {
     }
 
     async fn run(mut self, socket: tokio::net::TcpListener, stopped: oneshot::Receiver<()>) {
-        async { _ = stopped.await }.or(self.listen(socket)).await;
+        let listen = async {
+            self.listen(socket).await;
+            std::future::pending().await
+        };
+        async { _ = stopped.await }.or(listen).await;
         self.shared.service.note_stop();
         self.slots.stop_reading();
-        let _ = timeout(SHUTDOWN_GRACE, self.slots.fewer_than(1)).await;
+        self.has_no_time.notified().or(self.until_replies_are_read()).await;
     }
 
+    /// A reply may hold items that have been popped.
+    async fn until_replies_are_read(&self) {
+        let began = Instant::now();
+        while timeout(LOOK_EVERY, self.slots.fewer_than(1)).await.is_err()
+            && self.slots.quiet_time().min(began.elapsed()) < limits::STALL_TIME
+        {}
+    }
+
+    /// Until its node begins to stop. A worker that connects again must then be turned away, and not get an error.
     async fn listen(&mut self, socket: tokio::net::TcpListener) {
         loop {
             let accepted = std::future::poll_fn(|cx| {
@@ -138,6 +167,7 @@ impl Listener {
                 socket.poll_accept(cx)
             });
             match accepted.await.and_then(|(stream, _)| stream.into_std()) {
+                Ok(_) if self.shared.service.is_stopping() => return,
                 Ok(stream) => self.admit(stream).await,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a Redis client");

@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::Notify;
 
 #[derive(Default)]
@@ -54,6 +55,13 @@ impl Slots {
     /// Lets each connection answer what it has read, and then end.
     pub fn stop_reading(&self) {
         self.table.lock().open.values().for_each(|stream| drop(stream.shutdown(Shutdown::Read)));
+    }
+
+    /// How long ago any connection last put data on the wire.
+    pub fn quiet_time(&self) -> Duration {
+        let open = Vec::from_iter(self.table.lock().open.values().cloned());
+        let millis = open.iter().map(|stream| super::socket::tcp_info(stream).tcpi_last_data_sent).min();
+        Duration::from_millis(millis.unwrap_or(u32::MAX).into())
     }
 
     pub async fn fewer_than(&self, count: usize) {

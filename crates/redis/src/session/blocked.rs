@@ -7,7 +7,8 @@ use super::batch::{Answer, Batch, Job};
 use super::host::{Ahead, Output};
 use super::wait::Wait;
 use super::{Service, Session};
-use crate::resp::{Reply, weight};
+use crate::channels::Inbox;
+use crate::resp::{Protocol, Reply, weight};
 use futures_lite::future::or;
 use harbor::Cancel;
 use std::io;
@@ -36,6 +37,9 @@ impl Session {
             let batch = self.batch(vec![Job::Command(finding, None)]);
             match self.run_some(&batch, &mut 1, out).await.pop() {
                 Some(Answer::Reply(Reply::Array(starts))) => request.set_starts(starts),
+                Some(Answer::Interrupted(_)) if self.service.is_stopping() => {
+                    return Ok(ControlFlow::Break(()));
+                }
                 Some(fault @ Answer::Interrupted(_)) => {
                     self.conclude(&job, fault).write(self.protocol, out)?;
                     return out.has_room().await.map(ControlFlow::Continue);
@@ -51,6 +55,7 @@ impl Session {
         let mut only_looks = self.watch.has_turn();
         self.service.sessions_blocked.fetch_add(1, Relaxed);
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
+        let (inbox, protocol) = (self.subscriptions.inbox.clone(), self.protocol);
         let began = self.service.clock.now();
         let until = timeout.map(|timeout| began + timeout);
         let answer = loop {
@@ -66,7 +71,7 @@ impl Session {
                     batch.budget.exempt(false);
                 }
                 // It may take an item that is there, but not wait.
-                if out.read_ahead(held, &wait.is_behind).await == Ahead::Full {
+                if read_ahead_and_deliver(out, held, &wait, &inbox, protocol).await == Ahead::Full {
                     or(out.has_hung_up(), wait.until_asleep()).await;
                 }
                 hung_up.cancel();
@@ -97,10 +102,36 @@ impl Session {
                 }
             }
         };
+        // Redis only closes, and workers that would end at an error connect again.
+        if matches!(answer, Answer::Interrupted(_)) && self.service.is_stopping() {
+            return Ok(ControlFlow::Break(()));
+        }
         batch.budget.shrink_to(answer.weight());
         self.conclude(&batch.jobs[0], answer).write(self.protocol, out)?;
         out.has_room().await?;
         Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+}
+
+/// In RESP3 a subscriber may wait in a pop, and gets its messages meanwhile.
+async fn read_ahead_and_deliver(
+    out: &mut impl Output,
+    held: usize,
+    wait: &Wait,
+    inbox: &Inbox,
+    protocol: Protocol,
+) -> Ahead {
+    loop {
+        let has_mail = async {
+            inbox.until_mail().await;
+            None
+        };
+        if let Some(end) = or(async { Some(out.read_ahead(held, &wait.is_behind).await) }, has_mail).await {
+            return end;
+        }
+        if inbox.deliver(protocol, out).await.is_err() {
+            return Ahead::HungUp;
+        }
     }
 }
 

@@ -4,26 +4,30 @@ use super::Session;
 use super::host::Output;
 use crate::census::{self, Sought};
 use crate::channels::{Channels, Inbox, OVERHEAD};
-use crate::commands::filter::Glob;
+use crate::commands::glob::Glob;
 use crate::commands::publishing::{ChannelKind, check_channel};
 use crate::commands::{Control, Handler, Listening, Request};
 use crate::error::{Error, Outcome, is_interruption};
+use crate::keyspace::check_size;
 use crate::limits;
 use crate::resp::{Arg, Protocol, Reply};
 use harbor::feed::Position;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use tokio::task::coop::consume_budget;
 
 const NO_CHANNELS: &str = "ERR this node has no channels";
+const TOO_MANY: &str = "ERR this connection's subscriptions would be over the limit of 32 MiB";
 
 #[derive(Default)]
 pub(super) struct Subscriptions {
-    /// By their kind, as the client names them.
-    names: [BTreeSet<Vec<u8>>; 3],
+    /// By their kind, as the client names them, with what each counts for.
+    names: [BTreeMap<Vec<u8>, usize>; 3],
     bytes: usize,
-    inbox: Arc<Inbox>,
+    pub inbox: Arc<Inbox>,
     /// The present as of after the request in hand had come, if the connection has done nothing since but subscribe.
     pub present: Option<Position>,
 }
@@ -36,15 +40,15 @@ impl Subscriptions {
     pub fn clear(&mut self, channels: &Channels, id: usize) {
         for kind in [ChannelKind::Plain, ChannelKind::Pattern, ChannelKind::Shard] {
             let names = std::mem::take(&mut self.names[kind as usize]);
-            names.iter().for_each(|name| channels.leave(kind, &kind.published_name(name), id));
+            names.keys().for_each(|name| channels.leave(kind, &kind.published_name(name), id, &self.inbox));
         }
         self.bytes = 0;
-        while self.inbox.take().is_some() {}
+        self.inbox.clear();
     }
 
     /// As a confirmation gives it.
     fn count(&self, kind: ChannelKind) -> usize {
-        let [plain, patterns, shards] = self.names.each_ref().map(BTreeSet::len);
+        let [plain, patterns, shards] = self.names.each_ref().map(BTreeMap::len);
         if kind == ChannelKind::Shard { shards } else { plain + patterns }
     }
 }
@@ -52,24 +56,36 @@ impl Subscriptions {
 impl Session {
     /// Waits until it has messages for [`Session::deliver`].
     pub async fn has_mail(&self) {
-        let Subscriptions { bytes, inbox, .. } = &self.subscriptions;
-        if *bytes == 0 {
+        if self.subscriptions.bytes == 0 {
             return std::future::pending().await;
         }
-        while inbox.len() == 0 {
-            inbox.has_mail.notified().await;
-        }
+        self.subscriptions.inbox.until_mail().await
     }
 
     /// Writes the messages that have come. It is for between two calls of [`Session::receive`].
     pub async fn deliver(&mut self, out: &mut impl Output) -> io::Result<()> {
-        let inbox = &self.subscriptions.inbox;
-        for push in std::iter::from_fn(|| inbox.take()).take(inbox.len()) {
-            push.write(self.protocol, out)?;
-            drop(push);
-            out.has_room().await?;
+        if self.subscriptions.bytes == 0 {
+            return Ok(());
         }
-        Ok(())
+        self.subscriptions.inbox.deliver(self.protocol, out).await
+    }
+
+    /// For before it leaves any channel: writes every message that was acknowledged before the request in hand came.
+    /// If those cannot be had, the connection must be closed.
+    pub(super) async fn deliver_to_the_present(
+        &mut self,
+        out: &mut impl Output,
+    ) -> io::Result<ControlFlow<()>> {
+        if self.subscriptions.bytes == 0 {
+            return Ok(Continue(()));
+        }
+        self.flush(out).await?;
+        match self.present().await {
+            Ok(present) if self.service.channels.has_relayed(present).await => {
+                self.deliver(out).await.map(Continue)
+            }
+            _ => Ok(Break(())),
+        }
     }
 
     /// Waits until it has missed a message. The connection must then be closed.
@@ -102,7 +118,7 @@ impl Session {
         listening: Listening,
         request: Request,
         out: &mut impl Output,
-    ) -> io::Result<()> {
+    ) -> io::Result<ControlFlow<()>> {
         let Request { command, mut args, .. } = request;
         let (kind, confirmed) = match listening {
             Listening::Join(kind) => (kind, self.join(kind, args.split_off(1)).await),
@@ -110,54 +126,56 @@ impl Session {
             Listening::Count => {
                 let reply = self.take_census(command.name, &args).await;
                 self.pipeline.push_reply(reply.unwrap_or_else(|error| error.reply()));
-                return Ok(());
+                return self.flush(out).await.map(Continue);
             }
         };
         if matches!(listening, Listening::Leave(_)) {
-            self.deliver(out).await?;
+            self.subscriptions.inbox.deliver(self.protocol, out).await?;
         }
         let confirmed = match confirmed {
             Ok(none) if none.is_empty() => vec![(Reply::Nil, self.subscriptions.count(kind))],
             Ok(confirmed) => confirmed,
-            Err(error) => return error.reply().write(self.protocol, out),
+            // Redis refuses no subscription, so clients ask again only if the connection breaks.
+            Err(_) if self.refusal.has_begun() => return Ok(Break(())),
+            Err(error) => return error.reply().write(self.protocol, out).map(Continue),
         };
         for (name, count) in confirmed {
-            out.write_all(if self.protocol == Protocol::Resp3 { b">3\r\n" } else { b"*3\r\n" })?;
+            self.protocol.begin_push(3, out)?;
             [Reply::bulk(command.name), name, Reply::count(count)]
                 .iter()
                 .try_for_each(|it| it.write(self.protocol, out))?;
             out.has_room().await?;
         }
-        Ok(())
+        Ok(Continue(()))
     }
 
     /// Returns each name with the count after it. If it fails, it has joined none.
     async fn join(&mut self, kind: ChannelKind, names: Vec<Arg>) -> Outcome<Vec<(Reply, usize)>> {
-        let new = names.iter().filter(|name| !self.subscriptions.names[kind as usize].contains(&name[..]));
-        if self.subscriptions.bytes + new.map(|name| weight(kind, name)).sum::<usize>()
-            > limits::SUBSCRIPTION_BYTES
-        {
-            return Err("ERR this connection's subscriptions would be over the limit of 32 MiB".into());
-        }
-        let glob = |name: &Arg| (kind == ChannelKind::Pattern).then(|| Glob::new(name)).transpose();
-        let globs = names
-            .iter()
-            .map(|name| check_channel(name).and_then(|()| glob(name)))
-            .collect::<Outcome<Vec<_>>>()?;
-        let present = match self.subscriptions.present {
-            Some(present) => present,
-            None => self.present().await?,
-        };
-        let (own, channels) = (&mut self.subscriptions, &self.service.channels);
-        own.present = Some(present);
-        let join = |(name, glob): (Arg, _)| {
-            if own.names[kind as usize].insert(name.to_vec()) {
-                own.bytes += weight(kind, &name);
-                channels.join(kind.published_name(&name), glob, self.id, (own.inbox.clone(), present));
+        let (mut room, mut new) = (limits::SUBSCRIPTION_BYTES - self.subscriptions.bytes, BTreeMap::new());
+        for name in &names {
+            check_channel(name)?;
+            check_size(name.len()).map_err(|_| "ERR the channel would exceed the size limit of 1 MiB")?;
+            if !self.subscriptions.names[kind as usize].contains_key(name) && !new.contains_key(name) {
+                let glob = (kind == ChannelKind::Pattern).then(|| Glob::new(name)).transpose()?;
+                // A name is held twice.
+                let weight = 2 * (OVERHEAD + name.len()) + glob.as_ref().map_or(0, Glob::weight);
+                room = room.checked_sub(weight).ok_or(TOO_MANY)?;
+                new.insert(name, (glob, weight));
             }
-            (Reply::bulk(name), own.count(kind))
-        };
-        let confirmed = names.into_iter().zip(globs).map(join).collect();
+            consume_budget().await;
+        }
+        let present = self.present().await?;
+        let (own, channels) = (&mut self.subscriptions, &self.service.channels);
+        let mut confirmed = Vec::new();
+        for name in &names {
+            if let Some((glob, weight)) = new.remove(name) {
+                own.names[kind as usize].insert(name.clone(), weight);
+                own.bytes += weight;
+                channels.join(&kind.published_name(name), glob, self.id, &own.inbox, present);
+            }
+            confirmed.push((Reply::bulk(name), own.count(kind)));
+            consume_budget().await;
+        }
         channels.until_listed().await;
         Ok(confirmed)
     }
@@ -179,30 +197,28 @@ impl Session {
     }
 
     async fn present(&mut self) -> Outcome<Position> {
+        if let Some(present) = self.subscriptions.present {
+            return Ok(present);
+        }
         self.refusal.reply().map_or(Ok(()), Err)?;
         let harbor = self.service.host.library().filter(|_| self.service.channels.has_relay.load(Relaxed));
-        let harbor = harbor.ok_or(NO_CHANNELS)?;
-        Ok(harbor.feed_position_async().await.inspect_err(|_| self.refusal.begin())?)
+        let present = harbor.ok_or(NO_CHANNELS)?.feed_position_async().await;
+        Ok(*self.subscriptions.present.insert(present.inspect_err(|_| self.refusal.begin())?))
     }
 
     /// With no names, it leaves all of that kind.
     fn leave(&mut self, kind: ChannelKind, mut names: Vec<Arg>) -> Vec<(Reply, usize)> {
         let (own, channels) = (&mut self.subscriptions, &self.service.channels);
         if names.is_empty() {
-            names.extend(own.names[kind as usize].iter().cloned());
+            names.extend(own.names[kind as usize].keys().cloned());
         }
         let leave = |name: Arg| {
-            if own.names[kind as usize].remove(&name[..]) {
-                own.bytes -= weight(kind, &name);
-                channels.leave(kind, &kind.published_name(&name), self.id);
+            if let Some(weight) = own.names[kind as usize].remove(&name) {
+                own.bytes -= weight;
+                channels.leave(kind, &kind.published_name(&name), self.id, &own.inbox);
             }
-            (Reply::bulk(name), own.count(kind))
+            (Reply::Bulk(name), own.count(kind))
         };
         names.into_iter().map(leave).collect()
     }
-}
-
-/// A name is held twice. Each byte of a pattern may become a set of bytes.
-fn weight(kind: ChannelKind, name: &[u8]) -> usize {
-    2 * OVERHEAD + name.len() * if kind == ChannelKind::Pattern { 50 } else { 2 }
 }

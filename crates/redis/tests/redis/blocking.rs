@@ -53,7 +53,8 @@ fn the_library_wakes_a_pop_and_a_node_that_stops_ends_one() {
     consumer.send(b"BLPOP jobs 0\r\n");
     await_waiters(&cluster, 1);
     cluster.nodes[2].shutdown().unwrap();
-    assert!(consumer.reply().starts_with("-TRYAGAIN "));
+    assert_eq!(consumer.reply(), "closed");
+    cluster.client(0).converse("RPUSH jobs load -> :1 \n LLEN jobs -> :1");
 }
 
 #[test]

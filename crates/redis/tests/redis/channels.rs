@@ -178,3 +178,74 @@ fn a_message_between_watch_and_exec_is_sent_once_and_at_once_even_in_a_turn() {
         rival.reply();
     }
 }
+
+#[test]
+fn bug_3017_what_was_acknowledged_comes_before_the_confirmation_of_any_leaving() {
+    let cluster = Cluster::start_with(3, |config, _| config.settings.cell_size = Some(1));
+    let ways = [
+        ("SUBSCRIBE", "PUBLISH", "UNSUBSCRIBE"),
+        ("PSUBSCRIBE", "PUBLISH", "PUNSUBSCRIBE"),
+        ("SSUBSCRIBE", "SPUBLISH", "SUNSUBSCRIBE"),
+        ("SUBSCRIBE", "PUBLISH", "RESET"),
+        ("SUBSCRIBE", "PUBLISH", "QUIT"),
+    ];
+    let mut publishers = [0, 1, 2].map(|node| cluster.client(node));
+    for (round, (join, publish, leave)) in ways.into_iter().cycle().take(300).enumerate() {
+        let mut listener = subscriber(&cluster, round, &format!("{join} news"));
+        publishers[round % 3].ask(&format!("{publish} news {round}"));
+        listener.send(&encode(&[leave]));
+        assert_eq!(payload(&mut listener), round.to_string(), "{leave}");
+        assert!(!listener.reply().contains("message"));
+    }
+}
+
+#[test]
+fn leaving_a_quiet_channel_does_not_wait_for_the_hubs_round() {
+    let cluster = Cluster::start_with(3, |config, _| config.settings.give_up_after_ms = Some(4_000_000.0));
+    (0..6).for_each(|node| {
+        assert!(subscriber(&cluster, node, "SUBSCRIBE news").ask("UNSUBSCRIBE").ends_with(":0]"))
+    });
+}
+
+#[test]
+fn bug_3161_a_subscription_that_a_fault_prevents_is_closed_with_no_error() {
+    let cluster = Cluster::start_with(3, |config, _| config.settings.give_up_after_ms = Some(2000.0));
+    let mut client = cluster.client(0);
+    cluster.nodes[1..].iter().for_each(harbor::Harbor::halt);
+    assert_eq!(client.ask("SUBSCRIBE news"), "closed");
+}
+
+#[test]
+fn bug_3163_a_connection_whose_patterns_are_slow_falls_behind_alone() {
+    let cluster = Cluster::start(2);
+    let (mut quiet, mut client) = (subscriber(&cluster, 0, "SUBSCRIBE orders"), cluster.client(1));
+    let [mut by_prefix, _slow] = ["tenant-", "*tenant-"].map(|start| {
+        let mut listener = cluster.client(0);
+        listener.pipeline(&Vec::from_iter((0..10_000).map(|number| format!("PSUBSCRIBE {start}{number}:*"))));
+        listener
+    });
+    let burst = vec![format!("PUBLISH tenant-gone:{} {}", "a".repeat(200), "x".repeat(1000)); 1000];
+    (0..60).for_each(|_| _ = client.pipeline(&burst));
+    client.pipeline(&["PUBLISH orders stop", "PUBLISH tenant-7:orders stop"]);
+    assert_eq!([payload(&mut quiet), payload(&mut by_prefix)], ["stop"; 2]);
+}
+
+#[test]
+fn bug_3164_a_subscriber_hears_while_it_waits_in_a_pop() {
+    let cluster = Cluster::start(1);
+    let (mut listener, mut client) = (cluster.client(0), cluster.client(0));
+    listener.pipeline(&["HELLO 3", "SUBSCRIBE news", "PSUBSCRIBE n*"]);
+    listener.send(&encode(&["BLPOP", "jobs", "0"]));
+    eventually("it waits", || client.ask("INFO clients").contains("blocked_clients:1"));
+    client.converse("PUBLISH news ahoy -> :2");
+    assert_eq!([payload(&mut listener), payload(&mut listener)], ["ahoy"; 2]);
+    client.ask("RPUSH jobs Aurora");
+    assert_eq!(payload(&mut listener), "Aurora");
+}
+
+#[test]
+fn bug_3165_a_short_pattern_counts_for_little() {
+    let cluster = Cluster::start(1);
+    let lines = Vec::from_iter((0..60_000).map(|number| format!("PSUBSCRIBE socket.io#/{number:035}#*")));
+    assert!(cluster.client(0).pipeline(&lines).last().unwrap().ends_with(":60000]"));
+}

@@ -78,3 +78,42 @@ fn a_watched_block_gets_its_turn_after_a_half_close() {
         assert!(replies[3].starts_with("*[:"), "{replies:?}");
     }
 }
+
+#[test]
+fn bug_3018_a_server_that_stops_sends_the_whole_reply_to_a_slow_reader() {
+    let (cluster, item) = (Cluster::start(1), "x".repeat(1_000_000));
+    let server = harbor_redis::serve(&cluster.nodes[0]).unwrap();
+    // The kernel takes all of the second reply.
+    let mut clients = [12, 1].map(|count| {
+        let (mut client, key) = (Client::connect(server.address()), format!("jobs{count}"));
+        rustix::net::sockopt::set_socket_recv_buffer_size(client.0.get_ref(), 64 << 10).unwrap();
+        (0..count).for_each(|_| _ = client.call(&["RPUSH", &key, &item]));
+        client.send(format!("RPOP {key} {count}\r\n").as_bytes());
+        client.0.get_ref().peek(&mut [0]).unwrap();
+        (client, count)
+    });
+    cluster.nodes[0].shutdown().unwrap();
+    let stop = std::thread::spawn(|| drop(server));
+    std::thread::sleep(Duration::from_secs(3));
+    for (client, count) in &mut clients {
+        client.send(b"ECHO ahoy\r\n");
+        assert!(client.reply().len() > *count * item.len());
+    }
+    drop(clients);
+    stop.join().unwrap();
+}
+
+#[test]
+fn bug_3160_a_node_that_stops_gives_no_error_to_a_waiting_worker_or_to_one_that_connects_again() {
+    let cluster = Cluster::start(1);
+    let mut witness = cluster.client(0);
+    let mut workers = ["BRPOP jobs 0", "XREAD BLOCK 0 STREAMS moves $"].map(|line| {
+        let mut worker = cluster.client(0);
+        worker.send(format!("{line}\r\n").as_bytes());
+        worker
+    });
+    eventually("they wait", || witness.ask("INFO clients").contains("blocked_clients:2"));
+    cluster.nodes[0].shutdown().unwrap();
+    assert_eq!(workers.each_mut().map(Client::reply), ["closed"; 2]);
+    assert_eq!(cluster.client(0).reply(), "closed");
+}

@@ -63,6 +63,8 @@ pub(in crate::log) struct Readers {
     put_off: Vec<(FeedReader, FeedPosition)>,
     /// Answers that are true only if the view still stands. Each waits for an epoch that was open when it was made.
     verdicts: VecDeque<(Epoch, FeedReader, FeedPage)>,
+    /// The present that each asker was last told. Its subscribers hear of each step up to there, since one that leaves waits for that.
+    presents: BTreeMap<NodeId, FeedPosition>,
     /// When all who wait are next answered.
     next_round: Option<Time>,
     lags: [(Time, u64); 2],
@@ -93,7 +95,10 @@ impl Readers {
     ) {
         let open = at.closed.next();
         let verdict = match (view.feed.start_of(&reader.topic, at.opening), after) {
-            (_, None) => FeedPage::Commits { commits: Vec::new(), next: view.feed.end_of(open) },
+            (_, None) => {
+                self.presents.insert(reader.asker, view.feed.end_of(open));
+                FeedPage::Commits { commits: Vec::new(), next: view.feed.end_of(open) }
+            }
             (_, Some(after)) if after.era != view.feed.era || after.epoch > open => {
                 FeedPage::Refused(FeedRefusal::Foreign)
             }
@@ -195,7 +200,7 @@ impl Readers {
         if cx.outbox.backlog_bytes(reader.asker) > cx.settings.limits.window_bytes {
             return self.put_off.push((reader, next));
         }
-        let (mut commits, mut bytes) = (Vec::new(), 0);
+        let (mut commits, mut bytes, after) = (Vec::new(), 0, next);
         let most_bytes =
             reader.most_commits.saturating_mul(ASKED_BYTES).max(JOINED_BYTES).min(super::stretch_bytes(cx));
         'page: while let Some(stretch) =
@@ -226,6 +231,10 @@ impl Readers {
         }
         if let Some(oldest) = commits.first() {
             self.note_lag(cx.now, (cx.settings.appraiser.date)().saturating_sub(oldest.date).max(0) as u64);
+            return reader.answer(cx, FeedPage::Commits { commits, next });
+        }
+        let is_awaited = self.presents.get(&reader.asker).is_some_and(|&present| after < present.min(next));
+        if is_awaited && matches!(reader.topic, FeedTopic::Channels(_)) {
             return reader.answer(cx, FeedPage::Commits { commits, next });
         }
         self.waiting.entry(next.epoch).or_default().push((reader, next));

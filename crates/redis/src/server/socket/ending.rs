@@ -4,8 +4,9 @@
 //! nothing until it has sent all, and input that meets a closed socket makes the kernel drop what it has yet to send,
 //! or to send again. So the socket stays open until the client's machine has acknowledged all.
 
-use super::{Socket, TICK};
+use super::{Socket, TICK, tcp_info};
 use crate::server::room::Side;
+use harbor::tls::has_left;
 use rustix::net::{RecvFlags, recv, sockopt};
 use std::io;
 use std::net::{Shutdown, TcpStream};
@@ -16,6 +17,8 @@ use tokio::time::sleep;
 
 /// As a rule the wait is one round trip, and the connection keeps its slot meanwhile.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
+/// The state of a connection that neither end has closed.
+const ESTABLISHED: u8 = 1;
 
 impl Socket<'_> {
     pub async fn close(mut self) -> io::Result<()> {
@@ -29,9 +32,15 @@ impl Socket<'_> {
         self.send_all().await?;
         let stream = self.stream;
         drop(self);
-        stream.shutdown(Shutdown::Write)?;
+        // A stopping server has shut the socket for reading. If it were shut both ways, any input would reset it.
+        let is_shut = !has_left(stream) || tcp_info(stream).tcpi_state != ESTABLISHED;
+        if is_shut {
+            stream.shutdown(Shutdown::Write)?
+        } else {
+            sockopt::set_tcp_cork(stream, false)?
+        }
         let mut pause = FIRST_PAUSE;
-        while is_sending(stream) {
+        while is_sending(stream, is_shut) {
             sleep(pause).await;
             pause = TICK.min(2 * pause);
             discard_input(stream).await;
@@ -63,10 +72,10 @@ async fn discard_input(stream: &TcpStream) -> bool {
 }
 
 /// Whether the kernel still has bytes that are not acknowledged, and somebody to send them to.
-fn is_sending(stream: &TcpStream) -> bool {
+fn is_sending(stream: &TcpStream, is_shut: bool) -> bool {
     let mut bytes: libc::c_int = 0;
     // SAFETY: this request writes one integer.
     unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ as _, &raw mut bytes) };
     // The end of the stream counts as one.
-    bytes > 1 && stream.peer_addr().is_ok()
+    bytes > is_shut.into() && stream.peer_addr().is_ok()
 }

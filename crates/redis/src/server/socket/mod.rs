@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::TcpStream;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -404,6 +404,23 @@ impl Write for Socket<'_> {
     fn flush(&mut self) -> io::Result<()> {
         self.send_some();
         Ok(())
+    }
+}
+
+/// What the kernel has measured.
+pub fn tcp_info(stream: &TcpStream) -> libc::tcp_info {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: it is all integers, and the kernel writes `size` bytes at most.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::SOL_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut size,
+        );
+        info
     }
 }
 
