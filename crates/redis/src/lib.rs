@@ -31,6 +31,7 @@ mod commands;
 mod error;
 mod keyspace;
 mod limits;
+mod output;
 mod quota;
 mod resp;
 mod server;

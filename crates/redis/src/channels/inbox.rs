@@ -5,7 +5,7 @@
 use super::OVERHEAD;
 use super::patterns::{Found, Patterns, Search};
 use crate::commands::publishing::SHARD;
-use crate::host::Output;
+use crate::output::Output;
 use crate::resp::Protocol;
 use harbor::feed::Position;
 use parking_lot::Mutex;

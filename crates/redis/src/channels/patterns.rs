@@ -18,18 +18,18 @@ pub struct Head(u8, u64);
 #[derive(Clone, Copy, Default)]
 pub struct HeadLengths(u128);
 
-type Place = (Head, Arc<[u8]>);
+type FiledAs = (Head, Arc<[u8]>);
 
 #[derive(Default)]
 pub struct Patterns {
     /// Each is for the messages after its position.
-    filed: BTreeMap<Place, (Glob, Position)>,
+    filed: BTreeMap<FiledAs, (Glob, Position)>,
     lengths: HeadLengths,
 }
 
 /// The last pattern that a search has tried.
 #[derive(Default)]
-pub struct Search(Option<Place>);
+pub struct Search(Option<FiledAs>);
 
 pub enum Found {
     Match(Arc<[u8]>, Position),

@@ -1,11 +1,9 @@
 //! What a session holds, which no client can see.
 
-use super::host::Clock;
 use super::*;
 use crate::keyspace::KeySet;
 use futures_lite::future::block_on;
 use harbor::Mode;
-use std::sync::atomic::AtomicU64;
 use std::thread;
 use std::time::Instant;
 
