@@ -195,6 +195,12 @@ impl Tx {
         self.expiry.moment.roughly(self.discovered_at)
     }
 
+    /// A rollback that leaves even the keys that it has found expired.
+    pub(super) fn write_nothing(&mut self) {
+        self.expiry.met.clear();
+        self.rollback();
+    }
+
     /// For after a rollback: a body that fails may still tell its caller that a key was gone.
     pub(super) fn delete_expired_again(&mut self) {
         let met = std::mem::take(&mut self.expiry.met);

@@ -83,7 +83,8 @@ fn conclude<T>(mut tx: Tx, result: Result<T>) -> (Step, Result<T>) {
         Err(_) => tx.rollback(),
         Ok(_) => {}
     }
-    let listed = tx.settle_collections().inspect_err(|_| tx.rollback());
+    // A rollback deletes expired keys again, whose collections would then be on no list. The caller hears of none of them.
+    let listed = tx.settle_collections().inspect_err(|_| tx.write_nothing());
     tx.limit_standing();
     (tx.finish(), listed.and(result))
 }

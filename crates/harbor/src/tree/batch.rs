@@ -3,7 +3,7 @@
 use super::map::RawMap;
 use super::node::{INNER_BYTES, Node};
 use super::parts::{PartId, Parts, TOP, fresh_number};
-use super::path::{Step, Target};
+use super::path::{Path, Step, Target};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use harbor_core::client::Mode;
@@ -42,12 +42,19 @@ impl RawMap {
         }
         names.extend(self.names_for_parents(parts, &splits)?);
         parts.prefetch_new_parts(&names)?;
-        for (group, seen, new) in planned {
-            let (path, leaf) = self.0.find(parts, Target::Key(group[0].0), Mode::Write)?;
-            // It may have been merged with the one before.
-            let new = if leaf.bytes == seen.bytes { new } else { changed(&leaf, group) };
-            growth += new.len() as isize - leaf.len() as isize;
-            self.replace_leaf(parts, path, leaf, new)?;
+        for (mut rest, seen, new) in planned {
+            // An earlier group's change may have merged this leaf, or lifted it to the top and split it.
+            while !rest.is_empty() {
+                let (path, leaf, group) =
+                    self.first_leaf(parts, &mut rest, |change| change.0, Mode::Write)?;
+                let new = if leaf.bytes == seen.bytes && rest.is_empty() {
+                    new.clone()
+                } else {
+                    changed(&leaf, group)
+                };
+                growth += new.len() as isize - leaf.len() as isize;
+                self.replace_leaf(parts, path, leaf, new)?;
+            }
         }
         Ok(growth)
     }
@@ -110,14 +117,27 @@ impl RawMap {
         mode: Mode,
     ) -> Result<Vec<(u64, Node, &'a [T])>> {
         let mut leaves = Vec::new();
-        while let Some((first, others)) = items.split_first() {
-            let (path, leaf) = self.0.find(parts, Target::Key(key(first)), mode)?;
-            let (high, group) = (path.fences().1, items);
-            let count = 1 + others.iter().take_while(|item| high.is_empty() || key(item) < high).count();
-            items = &items[count..];
-            leaves.push((path.leaf, leaf, &group[..count]));
+        while !items.is_empty() {
+            let (path, leaf, group) = self.first_leaf(parts, &mut items, &key, mode)?;
+            leaves.push((path.leaf, leaf, group));
         }
         Ok(leaves)
+    }
+
+    /// The leaf of the first of these sorted items. It takes those from them that belong there.
+    fn first_leaf<'a, T>(
+        &self,
+        parts: &mut dyn Parts,
+        items: &mut &'a [T],
+        key: impl Fn(&T) -> &[u8],
+        mode: Mode,
+    ) -> Result<(Path, Node, &'a [T])> {
+        let (path, leaf) = self.0.find(parts, Target::Key(key(&items[0])), mode)?;
+        let high = path.fences().1;
+        let group;
+        (group, *items) = items
+            .split_at(1 + items[1..].iter().take_while(|item| high.is_empty() || key(item) < high).count());
+        Ok((path, leaf, group))
     }
 
     /// Fetches every node on the way to these keys, in one trip for each level.

@@ -411,3 +411,22 @@ fn a_writer_whose_leaf_has_split_keeps_its_tally_at_hand() {
     counts.sort_unstable();
     assert_eq!(counts[counts.len() / 2], 3, "{counts:?}");
 }
+
+#[test]
+fn bug_4102_a_body_that_is_too_large_leaks_no_collection_that_it_found_expired() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    let (map, before) = (Berths::new("berths"), parts(node));
+    fill(node, &map, 0..2000);
+    node.atomically(|tx| tx.expire_after("berths", std::time::Duration::from_millis(5))).unwrap();
+    // Any transaction that waited for this would delete it.
+    thread::sleep(std::time::Duration::from_millis(20));
+    let result = node.atomically(move |tx| {
+        assert!(!map.contains_key(tx, &0)?);
+        let keys = Vec::from_iter((0..10_100).map(|number| format!("slot:{number}")));
+        tx.prefetch(&keys, harbor::Mode::Write)?;
+        keys.iter().try_for_each(|key| tx.set_raw(key, "1"))
+    });
+    assert!(matches!(result, Err(Error::Failed(harbor::Failure::TooLarge))), "{result:?}");
+    eventually(|| parts(node) <= before + 1);
+}

@@ -440,3 +440,20 @@ fn bug_2500_writers_that_put_entries_off_lose_none_of_the_others() {
     });
     assert_eq!(on(node, &yard, |yard, tx| yard.range(..).count(tx)).unwrap(), 2000 + 2 * 480);
 }
+
+#[test]
+fn bug_4100_remove_all_takes_every_entry_from_a_leaf_whose_split_was_put_off() {
+    let (cluster, yard) = (Cluster::start(1, |_, _| {}), Yard::new("yard"));
+    let (node, yard) = (&cluster.nodes[0], yard.with_index(Index::new("by seal", ["seal"]).unique()));
+    for (first, later) in [(300, 100), (1000, 300), (150, 200)] {
+        on(node, &yard, move |yard, tx| yard.extend(tx, (0..first).map(|n| (n, container(n))))).unwrap();
+        let removed = on(node, &yard, move |yard, tx| {
+            (first..first + later).try_for_each(|n| yard.insert(tx, &n, &container(n)).map(drop))?;
+            let keys = yard.range(..).keys(tx)?;
+            yard.remove_all(tx, keys)
+        });
+        assert_eq!(removed.unwrap(), (first + later) as usize);
+        let left = on(node, &yard, |yard, tx| Ok([yard.range(..).keys(tx)?, yard.by("by seal").keys(tx)?]));
+        assert_eq!(left.unwrap(), [[0u32; 0]; 2]);
+    }
+}
