@@ -38,7 +38,18 @@ The ring ignores who is down. A lost node's tables go to the emptiest nodes, and
 
 Only the homes and the root are hubs, and they have [few epochs under way](bugs/2400-spread-data-swamps-crowded-machines.md).
 
+## Room
 The memory limit counts a node's standby tables too, or the middle node of an odd ring could hold twice the limit. A standby out of its place may fill five eighths of the limit, and is dropped at six. Otherwise a failure would have writes refused.
+
+Each view places the homes first, since those have their tables and cannot be refused. Then it offers the standbys, in turns: those in their places, new ones there, old ones elsewhere, and new ones elsewhere.
+One in its place may bring its node to as many tables as the ring's fullest has at rest, or to six eighths of the limit if that is more. So no step needs more memory than the end does.
+It cannot jam. A shard with no table in place has two places and one home, so those places cannot all be filled by such homes.
+
+| Option | Verdict |
+|---|---|
+| Hold places to the limit itself | A full cluster would go without some standbys after each restart, so take more data, and never get them back |
+| Store the ring with the view, so that a new leader knows it | Not built. It changes what Raft stores, to save some moves after a leader's death |
+| Bound the steps where no limit is set | Not built. Every move would take more views. A node may there hold up to twice its share for a view |
 
 ## What we got wrong
 - A standby learns only with the next epoch that one is durable. So after a deletion, a hub that counted its standby tables was still full. Three of the first 1,200 random runs showed it. It now applies them up to its own watermark.

@@ -331,6 +331,7 @@ impl LogWriter {
     fn apply(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {
         self.applied = self.applicable();
         self.home.shards().for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.applied));
+        replicas.bound_old_values(cx);
         let (_, bytes) = self.size(view, replicas);
         (self.shrunk, self.bytes) = (bytes + batch_bytes(cx) as u64 <= self.bytes / 2, bytes);
         self.weigh(cx, view, replicas);

@@ -6,7 +6,7 @@ use super::membership::Member;
 use super::quorum;
 use super::rare::Rare;
 use super::recovery_point::{RecoveryPoint, ViewTag};
-use super::shards::{SPREAD_SHARDS, holders_of_spread_data, is_large};
+use super::shards::{SPREAD_SHARDS, is_large, room_if_spread};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -153,7 +153,7 @@ impl View {
     /// How many times as much as its fullest node it would hold, once it had so many bytes and had spread them.
     pub fn homes_for(&self, bytes: u64, spread_from: u64) -> f64 {
         let spreads = self.is_spread() || is_large(bytes, spread_from, self.members.len());
-        let pairs = if spreads { holders_of_spread_data(self.members.len()) as f64 / 2.0 } else { 0.0 };
+        let pairs = if spreads { room_if_spread(self.shards.len(), self.members.len()) } else { 0.0 };
         let homes = BTreeSet::from_iter(self.shards.iter().map(|shard| shard.home)).len();
         pairs.max(if self.is_spread() { 1.0 } else { homes as f64 })
     }

@@ -263,3 +263,22 @@ fn a_standby_of_spread_data_is_no_hub_and_its_loss_ends_no_view() {
     write_for(&mut story, ms(1000));
     assert_eq!(story.view().id, view.id);
 }
+
+#[test]
+fn bug_3036_writes_return_soon_after_a_home_whose_shard_overfilled_another() {
+    let limit = 100 * OBJECTS as u64;
+    let setup = Setup::new(3).with(|it| {
+        (it.cell_size, it.memory_limit, it.memory_reserve) = (Some(1), Some(limit), limit / 8);
+    });
+    let mut story = filled(setup);
+    let takes_a_write = |story: &mut Story| {
+        let ticket = story.submit(NodeId(0), txn().set(&format!("crate{:?}", story.now()), 1));
+        story.wait_for(ticket).outcome == Outcome::Committed
+    };
+    story.kill(NodeId(2));
+    story.run_for(ms(5000));
+    assert!(!takes_a_write(&mut story), "two shards are over the limit");
+    story.start(NodeId(2));
+    story.run_for(ms(15_000));
+    assert!(takes_a_write(&mut story) && story.view().shards.len() == 3, "{:?}", story.view().shards);
+}

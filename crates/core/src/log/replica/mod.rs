@@ -110,6 +110,16 @@ impl Replicas {
         discard(cx, self.0.insert((shard, shards), replica));
     }
 
+    /// All tables share one room for old values. A snapshot needs each of them, so the oldest epoch goes from all at once.
+    pub fn bound_old_values(&mut self, cx: &Context) {
+        loop {
+            let sizes = self.0.values().filter_map(|replica| replica.old_values.as_ref()?.bytes());
+            let all = sizes.reduce(|one, other| (one.0 + other.0, one.1.min(other.1)));
+            let Some((_, oldest)) = all.filter(|&(bytes, _)| bytes > room_for_old_values(cx)) else { return };
+            self.0.values_mut().flat_map(|replica| &mut replica.old_values).for_each(|old| old.trim(oldest));
+        }
+    }
+
     pub fn retain(&mut self, cx: &mut Context, keep: impl Fn(usize, usize, &Replica) -> bool) {
         for ((shard, shards), replica) in std::mem::take(&mut self.0) {
             if keep(shard, shards, &replica) {
@@ -331,7 +341,7 @@ impl Replica {
         let Some(epoch) = epoch.filter(|_| self.is_complete()) else {
             return discard(cx, self.old_values.take());
         };
-        let most_bytes = 4 * cx.settings.limits.window_bytes;
+        let most_bytes = room_for_old_values(cx);
         self.old_values.get_or_insert_with(|| OldValues::new(self.through, most_bytes)).trim(epoch);
     }
 
@@ -401,6 +411,10 @@ impl Replica {
         }
         Some((read_out(&page, |object, stored| (object, stored.to_value())), next))
     }
+}
+
+fn room_for_old_values(cx: &Context) -> usize {
+    4 * cx.settings.limits.window_bytes
 }
 
 fn read_out<T>(page: &[(ObjectId, Stored)], read: impl Fn(ObjectId, Stored) -> T) -> Vec<T> {

@@ -39,6 +39,11 @@ impl OldValues {
         }
     }
 
+    /// With the epoch that overwrote the oldest of them.
+    pub fn bytes(&self) -> Option<(usize, Epoch)> {
+        self.oldest_first.front().map(|&(_, epoch)| (self.bytes, epoch))
+    }
+
     pub fn reach_back_to(&self, epoch: Epoch) -> bool {
         self.since <= epoch
     }

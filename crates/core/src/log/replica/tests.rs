@@ -100,3 +100,29 @@ fn trap_55_updates_that_wait_for_a_rebuild_end_with_their_view() {
     replica.apply(Epoch(103));
     assert_eq!(&*replica.read(BERTH), b"new");
 }
+
+#[test]
+fn bug_3039_all_of_a_homes_tables_share_one_room_for_old_values() {
+    let (mut cx, mut replicas) = table(1, ReplicaState::Complete);
+    let (shards, value) = (48, [7; 1000]);
+    cx.settings.limits.window_bytes = 120 * value.len();
+    let object = |shard| {
+        (0..).map(|it: u64| ObjectId::from_hash(it << 54)).find(|it| it.shard(shards) == shard).unwrap()
+    };
+    for shard in 0..shards {
+        replicas.reset(&mut cx, shard, shards, ViewTag::default(), Epoch(0));
+        replicas.own(shard, shards).state = ReplicaState::Complete;
+        replicas.own(shard, shards).keep_from(&mut cx, Some(Epoch(0)));
+    }
+    for epoch in 1..=30 {
+        (0..shards)
+            .for_each(|shard| replicas.own(shard, shards).replay(Epoch(epoch), write(object(shard), &value)));
+        replicas.bound_old_values(&cx);
+    }
+    // The room has nine epochs of all of them, or all thirty of one.
+    for shard in 0..shards {
+        let reaches = [20, 21]
+            .map(|epoch| replicas.own(shard, shards).read_as_of(object(shard), Epoch(epoch)).is_some());
+        assert_eq!(reaches, [false, true]);
+    }
+}

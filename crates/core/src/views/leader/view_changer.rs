@@ -246,7 +246,8 @@ impl ViewChanger {
     }
 
     fn is_warm(&self, cx: &ControlContext, state: &ClusterState, detector: &FailureDetector) -> bool {
-        let warm_up = if state.placement().is_some_and(Placement::is_spread) { 0 } else { WARM_UP };
+        let data = DataSize::new(detector.data_bytes(), &cx.node.settings);
+        let warm_up = if state.placement().is_some_and(|it| data.must_move_soon(it)) { 0 } else { WARM_UP };
         self.live_since.is_some_and(|since| cx.now - since >= warm_up * cx.timeouts.calm)
             && standbys_are_warm(&detector.peers, state)
     }
@@ -482,6 +483,7 @@ impl ViewChanger {
             members,
             eligible: &eligible.into_iter().map(|(member, incarnation)| (member.id, incarnation)).collect(),
             preferred: &preferred,
+            unpreferred: &detector.unpreferred(),
             up: storing,
             leader: cx.node.me,
             last: state.last_placement(),

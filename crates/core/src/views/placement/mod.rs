@@ -32,6 +32,8 @@ pub(super) struct PlacementInput<'a> {
     pub eligible: &'a BTreeMap<NodeId, Incarnation>,
     /// Those of them that the operator would like to hold the roles.
     pub preferred: &'a BTreeSet<NodeId>,
+    /// The members that are known not to be preferred, whether they are up or not.
+    pub unpreferred: &'a BTreeSet<NodeId>,
     /// How many members can be counted on to store fragments.
     pub up: usize,
     pub leader: NodeId,
@@ -105,7 +107,7 @@ fn count_shards(table: &PlacementInput, groups: usize) -> usize {
         reason
             if reason.may_move_tables()
                 && spread::is_spread(grains(has), groups)
-                && spread::is_due(table, &last.shards) =>
+                && spread::is_due(table, has, groups) =>
         {
             grains(has)
         }

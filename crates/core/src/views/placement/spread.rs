@@ -4,12 +4,13 @@
 //! gives each table its *place*. So half of the members are homes, and each one's standby is the member opposite: in
 //! another rack and site, unless one has most of them. The ring ignores who is down, so a failure moves no other table.
 //!
-//! Invariant: a shard that has a table left gets a home that has one. So it reaches its places in three views at most.
+//! Invariants: a shard that has a table left gets a home that has one. And no node is given a standby's table beyond its
+//! [`Room`]. So a shard reaches its places in three views at most, or in a few more if the memory limit is near.
 
 use super::{Assigner, Duty, PlacementInput};
 use crate::types::NodeId;
 use crate::types::settings::Settings;
-use crate::types::shards::{SPREAD_SHARDS, grains, holders_of_spread_data, is_large};
+use crate::types::shards::{SPREAD_SHARDS, holders_of_spread_data, is_large, most_tables, room_if_spread};
 use crate::types::view::{Placement, Shard};
 use std::collections::BTreeMap;
 
@@ -25,6 +26,14 @@ impl DataSize {
     pub fn new(bytes: u64, settings: &Settings) -> DataSize {
         DataSize { bytes, spread_from: settings.spread_from, memory_limit: settings.memory_limit }
     }
+
+    /// Whether tables should move as soon as they are warm: they are spread, or a home has more than it takes writes with.
+    pub fn must_move_soon(&self, placement: &Placement) -> bool {
+        let homes = tables_by_node(placement.shards.iter().map(|shard| Some(shard.home)));
+        let fullest =
+            homes.into_values().max().unwrap_or(0) as u64 * self.bytes / placement.shards.len() as u64;
+        placement.is_spread() || self.memory_limit.is_some_and(|limit| fullest > limit)
+    }
 }
 
 /// With about a shard for each group, the groups' hubs have them, and that is as even.
@@ -32,30 +41,63 @@ pub(super) fn is_spread(shards: usize, groups: usize) -> bool {
     shards >= SPREAD_SHARDS && shards >= 2 * groups
 }
 
-/// Whether the data is large, and spreading would leave its fullest holder less of it.
-pub(super) fn is_due(input: &PlacementInput, last: &[Shard]) -> bool {
-    let fullest = |shards: &[Shard]| tables_by_node(shards.iter().flat_map(pair)).into_values().max();
-    let finest = grains(last.len());
+/// Whether the data is large, and spreading its shards would give it more room than a home in each group does. Who is down
+/// does not matter, since spreading is never undone.
+pub(super) fn is_due(input: &PlacementInput, shards: usize, groups: usize) -> bool {
     is_large(input.data.bytes, input.data.spread_from, input.members.len())
-        && fullest(&places(input, finest)) < fullest(last).map(|tables| tables * finest / last.len())
+        && room_if_spread(shards, ring(input).len()) > shards.min(groups) as f64
 }
 
-fn places(input: &PlacementInput, shards: usize) -> Vec<Shard> {
-    let may_hold = |id| input.preferred.is_empty() || input.preferred.contains(id);
+/// A member that may be preferred keeps its place while it is down.
+fn ring(input: &PlacementInput) -> Vec<NodeId> {
+    let may_hold = |id| input.preferred.is_empty() || !input.unpreferred.contains(id);
     let mut ring = Vec::from_iter(input.members.iter().filter(|member| may_hold(&member.id)));
     ring.sort_by_key(|member| (member.site, member.rack, member.id));
+    ring.iter().map(|member| member.id).collect()
+}
+
+fn places(ring: &[NodeId], shards: usize) -> Vec<Shard> {
     let holders = holders_of_spread_data(ring.len());
-    let holder = |table: usize| ring[table * holders / (2 * shards) * ring.len() / holders].id;
+    let holder = |table: usize| ring[table * holders / (2 * shards) * ring.len() / holders];
     let place = |shard| Shard { home: holder(shard), standby: (holders > 1).then(|| holder(shards + shard)) };
     (0..shards).map(place).collect()
 }
 
-fn pair(shard: &Shard) -> [Option<NodeId>; 2] {
+/// A shard's home and its standby, as far as it has them.
+type Pair = [Option<NodeId>; 2];
+
+/// Who could stand by for a shard, given its number and its home.
+type Candidate<'a> = dyn Fn(usize, Option<NodeId>, &Tables) -> Option<NodeId> + 'a;
+/// How many each node has.
+type Tables = BTreeMap<NodeId, usize>;
+
+/// How many tables a node may have, once it has been given a standby's.
+struct Room {
+    /// If that one is in its place. The ring's fullest has no more.
+    in_place: usize,
+    /// One that is not must leave room for new data, or a failure would have writes refused.
+    kept: usize,
+    /// Less still, so that it is not dropped as soon as it is copied.
+    taken: usize,
+}
+
+impl Room {
+    fn new(DataSize { bytes, memory_limit, .. }: DataSize, shards: usize, ring: usize) -> Room {
+        let fitting = |eighths: u64| {
+            let tables =
+                memory_limit.and_then(|limit| (limit / 8 * eighths).checked_div(bytes / shards as u64));
+            tables.map_or(usize::MAX, |tables| tables as usize)
+        };
+        Room { in_place: most_tables(shards, ring).max(fitting(6)), kept: fitting(6), taken: fitting(5) }
+    }
+}
+
+fn pair(shard: &Shard) -> Pair {
     [Some(shard.home), shard.standby]
 }
 
-fn tables_by_node(holders: impl Iterator<Item = Option<NodeId>>) -> BTreeMap<NodeId, usize> {
-    let mut tables = BTreeMap::new();
+fn tables_by_node(holders: impl Iterator<Item = Option<NodeId>>) -> Tables {
+    let mut tables = Tables::new();
     holders.flatten().for_each(|node| *tables.entry(node).or_default() += 1);
     tables
 }
@@ -63,40 +105,17 @@ fn tables_by_node(holders: impl Iterator<Item = Option<NodeId>>) -> BTreeMap<Nod
 impl Assigner<'_> {
     /// The shards that follow on `last`, and whether any has yet to move to its place.
     pub(super) fn spread(&mut self, count: usize, last: Option<&[Shard]>) -> (Vec<Shard>, bool) {
-        let places = places(self.table, count);
-        let mut pairs = Vec::from_iter(places.iter().enumerate().map(|(shard, place)| {
-            let warm = last.map_or([None; 2], |last| self.survivors(&last[shard]));
-            if warm[1].is_none() || self.table.rebalance { self.step_toward(place, warm) } else { warm }
-        }));
-        let mut tables = tables_by_node(pairs.iter().copied().flatten());
-        for [home, _] in pairs.iter_mut().filter(|[home, _]| home.is_none()) {
-            *home = self.lightest(&tables, None);
-            home.iter().for_each(|&home| *tables.entry(home).or_default() += 1);
-        }
-        // A standby that is not in its place must leave room for new data, or a failure would have writes refused.
-        let DataSize { bytes, memory_limit, .. } = self.table.data;
-        let fit = |tables: usize, eighths: u64| {
-            memory_limit.is_none_or(|limit| bytes / count as u64 * tables as u64 <= limit / 8 * eighths)
+        let ring = ring(self.table);
+        let (places, room) = (places(&ring, count), Room::new(self.table.data, count, ring.len()));
+        let warm = (0..count).map(|shard| last.map_or([None; 2], |last| self.survivors(&last[shard])));
+        let pairs = self.step(&places, &room, &Vec::from_iter(warm), self.table.rebalance);
+        let gains_a_place = |((now, next), place): ((&Pair, Pair), &Shard)| {
+            now[0] != next[0] || now[1] != next[1] && next[1].is_some() && pair(place).contains(&next[1])
         };
-        for ([home, standby], place) in pairs.iter_mut().zip(&places) {
-            if let Some(node) =
-                standby.take_if(|node| !pair(place).contains(&Some(*node)) && !fit(tables[node], 6))
-            {
-                tables.entry(node).and_modify(|tables| *tables -= 1);
-                *standby = self.step_toward(place, [*home, None])[1];
-            } else if standby.is_none() {
-                *standby =
-                    self.lightest(&tables, *home).filter(|node| fit(tables.get(node).unwrap_or(&0) + 1, 5));
-            } else {
-                continue;
-            }
-            standby.iter().for_each(|&standby| *tables.entry(standby).or_default() += 1);
-        }
-        let will_move = pairs.iter().zip(&places).any(|(&pair, place)| self.step_toward(place, pair) != pair);
-        let shard = |[home, standby]: [Option<NodeId>; 2]| Shard {
-            home: home.expect("some member is eligible"),
-            standby,
-        };
+        let will_move =
+            pairs.iter().zip(self.step(&places, &room, &pairs, true)).zip(&places).any(gains_a_place);
+        let tables = tables_by_node(pairs.iter().copied().flatten());
+        let shard = |[home, standby]: Pair| Shard { home: home.expect("some member is eligible"), standby };
         let shards = Vec::from_iter(pairs.into_iter().map(shard));
         for node in tables.into_keys() {
             self.give(node, Duty::Standby);
@@ -107,22 +126,56 @@ impl Assigner<'_> {
         (shards, will_move)
     }
 
-    /// From a shard's surviving home and standby to its next. The standby's place is filled first: the members on that side
-    /// of the ring then drop old tables as they take new ones, and so do those on the other side one view later.
-    fn step_toward(&self, place: &Shard, warm: [Option<NodeId>; 2]) -> [Option<NodeId>; 2] {
-        let places = pair(place).into_iter().flatten().filter(|node| self.players.contains_key(node));
-        let in_place = places.clone().find(|&node| warm.contains(&Some(node)));
-        let home = in_place.or(warm[0]).or(places.clone().next());
-        let mut standbys = places.rev().chain(warm.into_iter().flatten());
-        [home, standbys.find(|&node| Some(node) != home)]
+    /// From the shards' surviving tables to their next. Unless tables may `move`, a shard that has both keeps them.
+    ///
+    /// The standby's place is filled first: the members on that side of the ring then drop old tables as they take new
+    /// ones, and so do those on the other side one view later.
+    fn step(&self, places: &[Shard], room: &Room, warm: &[Pair], moves: bool) -> Vec<Pair> {
+        let places_of = |shard: usize| {
+            pair(&places[shard]).into_iter().flatten().filter(|node| self.players.contains_key(node))
+        };
+        let mut held = tables_by_node(warm.iter().copied().flatten());
+        let mut pairs = Vec::from_iter(warm.iter().enumerate().map(|(shard, warm)| {
+            let in_place = places_of(shard).find(|&node| moves && warm.contains(&Some(node)));
+            let home = in_place.or(warm[0]).or_else(|| {
+                let place = places_of(shard).find(|node| held.get(node).unwrap_or(&0) < &room.in_place);
+                let home = place.or_else(|| self.lightest(&held, None, room.kept));
+                home.inspect(|&home| *held.entry(home).or_default() += 1)
+            });
+            [home, None]
+        }));
+
+        // Homes cannot be refused. Standbys share what room is left, the more lasting first.
+        let mut tables = tables_by_node(pairs.iter().map(|pair| pair[0]));
+        let mut offer = |most: usize, candidate: &Candidate| {
+            for (shard, [home, standby]) in pairs.iter_mut().enumerate().filter(|(_, pair)| pair[1].is_none())
+            {
+                *standby =
+                    candidate(shard, *home, &tables).filter(|node| tables.get(node).unwrap_or(&0) < &most);
+                standby.iter().for_each(|&standby| *tables.entry(standby).or_default() += 1);
+            }
+        };
+        let other = |shard: usize, home| warm[shard].into_iter().flatten().find(|&node| Some(node) != home);
+        offer(room.in_place, &|shard, home, _| {
+            other(shard, home).filter(|&node| places_of(shard).any(|it| it == node))
+        });
+        if !moves {
+            offer(room.kept, &|shard, home, _| other(shard, home));
+        }
+        offer(room.in_place, &|shard, home, _| places_of(shard).rfind(|&node| Some(node) != home));
+        offer(room.kept, &|shard, home, _| other(shard, home));
+        offer(room.taken, &|_, home, tables| self.lightest(tables, home, room.taken));
+        pairs
     }
 
-    /// Who takes a table whose place is down. A standby is in another rack than its `home`, if there is one.
-    fn lightest(&self, tables: &BTreeMap<NodeId, usize>, home: Option<NodeId>) -> Option<NodeId> {
+    /// Who takes a table whose place is down or full. One that has `full` tables comes last. A standby is in another rack
+    /// than its `home`, if there is one.
+    fn lightest(&self, tables: &Tables, home: Option<NodeId>, full: usize) -> Option<NodeId> {
         let homes_domain = home.map(|home| self.players[&home].domain);
         let others = self.players.values().filter(|player| Some(player.id) != home);
         let best = others.min_by_key(|player| {
-            (Some(player.domain) == homes_domain, !player.is_preferred, tables.get(&player.id))
+            let held = tables.get(&player.id).copied().unwrap_or(0);
+            (Some(player.domain) == homes_domain, (held >= full).then_some(held), !player.is_preferred, held)
         });
         best.map(|player| player.id)
     }

@@ -34,6 +34,7 @@ fn assign_apart(
         members,
         eligible: &eligible,
         preferred: &BTreeSet::new(),
+        unpreferred: &Default::default(),
         up: eligible.len(),
         leader: *eligible.keys().next().unwrap(),
         last,

@@ -29,6 +29,7 @@ impl Cluster {
             members: &self.members,
             eligible: &eligible,
             preferred: &(&self.preferred - &self.down),
+            unpreferred: &Default::default(),
             up: eligible.len(),
             leader: *eligible.keys().next().unwrap(),
             last,

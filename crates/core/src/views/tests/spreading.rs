@@ -6,6 +6,7 @@ use crate::types::view::{Placement, Reason};
 use crate::types::{Incarnation, NodeId, ViewId};
 use crate::views::placement::{DataSize, PlacementInput, assign};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const GB: u64 = 1 << 30;
 
@@ -14,14 +15,21 @@ struct Cluster {
     down: BTreeSet<NodeId>,
     preferred: BTreeSet<NodeId>,
     data: DataSize,
+    widest_rtt: Duration,
     view: Option<Placement>,
+    /// The largest share in any view so far.
+    fullest: f64,
 }
 
 impl Cluster {
     fn with_a_gigabyte(members: Vec<Member>) -> Cluster {
+        Cluster::apart(members, Duration::ZERO)
+    }
+
+    fn apart(members: Vec<Member>, widest_rtt: Duration) -> Cluster {
         let data = DataSize { bytes: GB, spread_from: GB / 2, memory_limit: None };
-        let mut cluster =
-            Cluster { members, down: BTreeSet::new(), preferred: BTreeSet::new(), data, view: None };
+        let (down, preferred) = Default::default();
+        let mut cluster = Cluster { members, down, preferred, data, widest_rtt, view: None, fullest: 0.0 };
         cluster.change(Reason::ColdStart);
         cluster
     }
@@ -34,12 +42,18 @@ impl Cluster {
             members: &self.members,
             eligible: &eligible,
             preferred: &(&self.preferred - &self.down),
+            unpreferred: &self
+                .members
+                .iter()
+                .map(|it| it.id)
+                .filter(|id| !self.preferred.contains(id))
+                .collect(),
             up: eligible.len(),
             leader: *eligible.keys().next().unwrap(),
             last: self.view.as_ref(),
             data: self.data,
             cell_size: None,
-            widest_rtt: std::time::Duration::ZERO,
+            widest_rtt: self.widest_rtt,
             max_k: None,
             ample_slack: None,
             rebalance: reason.may_move_tables(),
@@ -60,6 +74,7 @@ impl Cluster {
             assert!(warm.is_empty() || warm.contains(&new.home), "a shard moves cold: {last:?} {next:?}");
         }
         self.view = Some(next);
+        self.fullest = self.fullest.max(self.largest_share());
     }
 
     /// As the leader would. Returns how many views that took.
@@ -193,4 +208,72 @@ fn a_cluster_that_outgrows_its_shards_splits_them_where_they_lie() {
     cluster.rest();
     let homes = BTreeSet::from_iter(cluster.view().shards.iter().map(|shard| shard.home));
     assert_eq!((cluster.view().shards.len(), homes.len()), (3, 3));
+}
+
+/// At rest, with a memory limit that is just enough for the data, now and on `fewest` holders.
+fn nearly_full(nodes: usize, preferred: usize, fewest: usize) -> (Cluster, f64) {
+    let mut cluster = Cluster::with_a_gigabyte(members(nodes, 1, 1));
+    cluster.data.spread_from = 0;
+    cluster.preferred = cluster.members.iter().map(|member| member.id).take(preferred).collect();
+    cluster.rest();
+    let shards = cluster.view().shards.len();
+    let share = (2 * shards).div_ceil(fewest.min(48)).min(shards) as f64 / shards as f64;
+    (cluster.data.memory_limit, cluster.fullest) = (Some((share * GB as f64) as u64 + 1), 0.0);
+    (cluster, share)
+}
+
+#[test]
+fn bug_3037_no_step_after_any_one_loss_takes_a_node_past_the_limit() {
+    for (nodes, preferred) in (3..=50).flat_map(|nodes| [(nodes, 0), (nodes, 3), (nodes, nodes.min(7))]) {
+        for lost in (0..nodes as u16).map(NodeId) {
+            let (mut cluster, share) =
+                nearly_full(nodes, preferred, if preferred > 0 { preferred } else { nodes });
+            if !cluster.view().is_spread() {
+                continue;
+            }
+            let at_rest = cluster.view().shards.clone();
+            cluster.lose(&[lost]);
+            cluster.rest();
+            cluster.down.clear();
+            cluster.rest();
+            assert!(
+                cluster.fullest <= share,
+                "{nodes} nodes, {preferred} preferred, {lost} lost: {}",
+                cluster.fullest
+            );
+            assert_eq!(cluster.view().shards, at_rest);
+        }
+    }
+}
+
+#[test]
+fn bug_3038_no_step_of_any_one_change_of_members_takes_a_node_past_the_limit() {
+    for nodes in 4..=50 {
+        for (leaver, is_replaced) in (0..nodes).flat_map(|leaver| [(leaver, false), (leaver, true)]) {
+            let (mut cluster, share) = nearly_full(nodes, 0, nodes - usize::from(!is_replaced));
+            let gone = cluster.members.remove(leaver);
+            if is_replaced {
+                cluster.members.push(Member { id: NodeId(nodes as u16), ..gone });
+            }
+            cluster.change(Reason::Membership);
+            cluster.rest();
+            assert!(cluster.fullest <= share, "{nodes} nodes, {leaver} leaves: {}", cluster.fullest);
+            assert!(cluster.view().shards.iter().all(|shard| shard.standby.is_some()));
+        }
+    }
+}
+
+#[test]
+fn bug_3036_no_failure_spreads_data_over_fewer_homes_than_it_has() {
+    for nodes in 3..=6 {
+        for lost in (0..nodes as u16).map(NodeId) {
+            let mut cluster = Cluster::apart(members(nodes, 3, 1), Duration::from_millis(10));
+            cluster.rest();
+            cluster.lose(&[lost]);
+            cluster.rest();
+            cluster.down.clear();
+            cluster.rest();
+            assert_eq!(cluster.view().shards.len(), 3, "{nodes} nodes, {lost} lost");
+        }
+    }
 }
