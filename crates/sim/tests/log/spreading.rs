@@ -272,7 +272,7 @@ fn bug_3036_writes_return_soon_after_a_home_whose_shard_overfilled_another() {
     });
     let mut story = filled(setup);
     let takes_a_write = |story: &mut Story| {
-        let ticket = story.submit(NodeId(0), txn().set(&format!("crate{:?}", story.now()), 1));
+        let ticket = story.submit(NodeId(0), txn().set("crate", 1));
         story.wait_for(ticket).outcome == Outcome::Committed
     };
     story.kill(NodeId(2));
