@@ -1,14 +1,14 @@
 //! `harbor export`
 
-use super::sheet::Sheet;
-use super::{Connection, FileFormat};
+use super::{Connection, FileFormat, sheet_export, without_controls};
 use anyhow::{Context, Result, bail};
-use harbor::Harbor;
-use harbor::records::{Definition, Export, FileLine, SharedTypes, TableTypes, ValueType};
+use harbor::Kind;
+use harbor::records::{Export, FileLine, Json, Scope, SharedTypes, TableTypes, Value, ValueType};
 use harbor_admin::progress;
 use harbor_admin::words::{self, count};
 use std::io::{BufWriter, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -28,34 +28,37 @@ pub struct ExportArgs {
 pub fn run(args: ExportArgs) -> Result<()> {
     let (harbor, prefix) = (args.connection.open()?, words::parse_key(&args.prefix));
     let is_csv = args.format.or(args.out.as_deref().map(FileFormat::of)) == Some(FileFormat::Csv);
-    let is_one_table = is_csv && matches!(Definition::read(&harbor, &prefix), Ok(Some(_)));
+    let scope = if is_csv { Scope::TableOrPrefix } else { Scope::Prefix };
     let spinner = progress::spinner("taking a snapshot");
-    let export = Export::take(&harbor, &prefix, is_one_table, || spinner.tick())?;
+    let export = Export::take(&harbor, &prefix, scope, || spinner.tick())?;
     drop(spinner);
 
     let bar = progress::bar("exporting", export.line_count() as u64);
     let mut values = 0;
-    let lines =
-        bar.wrap_iter(export.lines()).inspect(|line| values += usize::from(line.definition.is_none()));
+    let lines = bar.wrap_iter(export.lines()).inspect(|line| values += usize::from(line.has_item()));
     let write = |out: &mut dyn Write| {
         let mut out = BufWriter::new(out);
         if is_csv {
-            let (lines, types) = of_one_sheet(&harbor, &prefix, lines)?;
-            let is_tabbed =
-                args.out.as_ref().is_some_and(|file| file.extension().is_some_and(|it| it == "tsv"));
-            let mut writer = csv::WriterBuilder::new()
-                .delimiter(if is_tabbed { b'\t' } else { b',' })
-                .from_writer(Vec::new());
-            Sheet::records_of(&lines, &types)?.iter().try_for_each(|record| writer.write_record(record))?;
-            out.write_all(&writer.into_inner()?)?;
+            let is_tabbed = args
+                .out
+                .as_ref()
+                .and_then(|file| file.extension())
+                .is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
+            write_sheet(
+                &mut out,
+                if is_tabbed { b'\t' } else { b',' },
+                &prefix,
+                export.shared_types(),
+                lines,
+            )?;
         } else {
             for line in lines {
-                writeln!(out, "{}", serde_json::to_string(&line)?)?;
+                writeln!(out, "{}", without_controls(&serde_json::to_string(&line)?))?;
             }
         }
         Ok(out.flush()?)
     };
-    match &args.out {
+    match args.out.as_ref().filter(|file| !is_standard_output(file)) {
         Some(file) => replace(file, write).with_context(|| format!("{} was not written", file.display()))?,
         None => match write(&mut std::io::stdout().lock()) {
             Err(error)
@@ -79,45 +82,56 @@ pub fn run(args: ExportArgs) -> Result<()> {
     Ok(())
 }
 
-/// The rows of one table, or plain keys, with their types.
-fn of_one_sheet(
-    harbor: &Harbor,
+/// The rows of one table, or plain keys.
+fn write_sheet(
+    out: &mut dyn Write,
+    delimiter: u8,
     prefix: &[u8],
+    shared: &SharedTypes,
     lines: impl Iterator<Item = FileLine>,
-) -> Result<(Vec<FileLine>, TableTypes)> {
-    let rows = SharedTypes::read(harbor)?.of(prefix).cloned().unwrap_or_default();
-    let (mut kept, mut types) = (Vec::new(), TableTypes { keys: ValueType::Text, rows });
+) -> Result<()> {
+    let (mut kept, mut table) = (Vec::new(), None);
     for mut line in lines {
-        let collection = [&line.table, &line.map, &line.queue]
-            .into_iter()
-            .flatten()
-            .next()
-            .and_then(|it| it.to_name().ok());
-        if let Some(name) = collection.filter(|name| name != prefix || line.table.is_none()) {
+        let mut names = line.collections().map(|(kind, name)| (kind, name.to_name().unwrap_or_default()));
+        if let Some((_, name)) = names.find(|(kind, name)| *kind != Kind::Table || name != prefix) {
             bail!(
                 "a CSV file holds one table or plain keys, and {:?} is another collection. Export JSON lines",
                 words::key(&name)
             );
         }
+        drop(names);
         match line.definition.take() {
-            Some(definition) => types = definition.types,
+            Some(definition) => table = Some(definition.types),
             None => kept.push(line),
         }
     }
-    Ok((kept, types))
+    if let Some(types) = &table {
+        return sheet_export::write(out, delimiter, &kept, types, |_| &types.rows);
+    }
+    let types = TableTypes { keys: ValueType::Text, rows: shared.of(prefix).cloned().unwrap_or_default() };
+    let none = ValueType::Any;
+    let type_of =
+        |key: &Value| Json(key.clone()).to_name().ok().and_then(|it| shared.of(&it)).unwrap_or(&none);
+    sheet_export::write(out, delimiter, &kept, &types, type_of)
 }
 
-/// A device or a pipe is written to as it is.
+/// As with `--out /dev/stdout >> log`. Its file is then added to, and not replaced.
+fn is_standard_output(file: &Path) -> bool {
+    let own =
+        std::io::stdout().as_fd().try_clone_to_owned().and_then(|it| std::fs::File::from(it).metadata());
+    own.ok().zip(file.metadata().ok()).is_some_and(|(own, it)| (own.dev(), own.ino()) == (it.dev(), it.ino()))
+}
+
+/// A device or a pipe is written to as it is. A new file is closed to other users, as a backup is.
 fn replace(file: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let (old, real) = (file.metadata().ok(), file.canonicalize().unwrap_or(file.into()));
     if old.as_ref().is_some_and(|old| !old.is_file()) {
         return write(&mut std::fs::OpenOptions::new().write(true).open(file)?);
     }
     let folder = real.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let permissions = old.map_or(std::fs::Permissions::from_mode(0o666), |old| old.permissions());
-    let mut draft =
-        tempfile::Builder::new().prefix(".harbor-export-").permissions(permissions).tempfile_in(folder)?;
+    let mut draft = tempfile::Builder::new().prefix(".harbor-export-").tempfile_in(folder)?;
     write(&mut draft)?;
+    old.map_or(Ok(()), |old| draft.as_file().set_permissions(old.permissions()))?;
     draft.as_file().sync_all()?;
     draft.persist(&real)?;
     Ok(std::fs::File::open(folder)?.sync_all()?)

@@ -1,11 +1,11 @@
 //! `harbor get`
 
-use super::{Connection, cells};
+use super::{Connection, cells, without_controls};
 use crate::operate::show;
 use anyhow::{Context, Result, bail};
 use harbor::Kind;
 use harbor::collections::{AnyKey, Item};
-use harbor::records::{Definition, Export, Trust, ValueType, key_of, to_json};
+use harbor::records::{Definition, Export, Scope, Trust, Value, key_of, to_json, to_text, users_key};
 use harbor::{Map, Table};
 use harbor_admin::words;
 
@@ -21,8 +21,9 @@ pub struct GetArgs {
 }
 
 pub fn run(args: GetArgs) -> Result<()> {
-    let (harbor, name) = (args.connection.open()?, words::parse_key(&args.key));
-    let key = name.clone();
+    let name = users_key(words::parse_key(&args.key)).map_err(anyhow::Error::msg)?;
+    let (harbor, key) = (args.connection.open()?, name.clone());
+    let show = |json: String| show(without_controls(&json));
     let stored = harbor.transaction().reads([&name]).run(move |tx| {
         let stored = tx
             .get_stored(&key)?
@@ -38,10 +39,8 @@ pub fn run(args: GetArgs) -> Result<()> {
         (kind @ (Kind::Table | Kind::Map), Some(row)) => {
             let definition = if kind == Kind::Table { Definition::read(&harbor, &name)? } else { None };
             let keys = definition.unwrap_or_default().types.keys;
-            // With no type to go by, 7 is the number if there is such a key, and otherwise the text.
-            let found =
-                [&keys, &ValueType::Text].map(|of| key_of(&keys, &cells::read(of, &row, false), Trust::All));
-            if let [Err(problem), Err(_)] = &found {
+            let found = Vec::from_iter(readings(&row).iter().map(|it| key_of(&keys, it, Trust::All)));
+            if let Some(Err(problem)) = found.first().filter(|_| found.iter().all(Result::is_err)) {
                 bail!("{problem}");
             }
             let (table, map) = (Table::<AnyKey, Item>::new(&name), Map::<AnyKey, Item>::new(&name));
@@ -55,12 +54,22 @@ pub fn run(args: GetArgs) -> Result<()> {
         }
         (kind, Some(_)) => bail!("the {} {:?} has no rows by key", kind.name(), args.key),
         (kind, None) if kind.is_collection() => {
-            let export = Export::take(&harbor, &name, true, || {})?;
+            let export = Export::take(&harbor, &name, Scope::Key, || {})?;
             export
                 .lines()
-                .filter(|line| line.definition.is_none())
+                .filter(|line| line.has_item())
                 .try_for_each(|line| show(serde_json::to_string(&line)?))
         }
         (_, None) => show(to_json(&item)),
+    }
+}
+
+/// The keys that an argument may stand for, the likeliest first. So 7 is the number if there is such a key, and otherwise
+/// the text, which `"7"` finds too. No other text stands for anything but itself.
+fn readings(typed: &str) -> Vec<Value> {
+    let other = |text: &str| cells::json(text).filter(|it| !it.is_text() && text.trim() == text);
+    match (other(typed), cells::json(typed).filter(|it| it.as_text().and_then(other).is_some())) {
+        (Some(value), _) if to_text(&value) == typed => vec![value, typed.into()],
+        (value, quoted) => [typed.into()].into_iter().chain(value).chain(quoted).collect(),
     }
 }

@@ -1,14 +1,16 @@
 //! `harbor import`
 
+use super::columns::{Keys, fields_of, for_each_line, is_open};
 use super::sheet::Sheet;
-use super::{Connection, FileFormat};
+use super::{Connection, FileFormat, without_controls};
 use crate::operate::show;
-use anyhow::{Context, Result, bail, ensure};
-use harbor::Harbor;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use harbor::collections::{AnyKey, Item};
 use harbor::records::{
-    Definition, FileLine, Import, Json, Pass, SharedTypes, TableTypes, Trust, Unfit, Value, ValueType,
-    check_integers, to_text,
+    Definition, Existing, FileLine, Findings, Import, Json, SharedTypes, TableTypes, Trust, Unfit, Value,
+    ValueType, check_integers, to_text,
 };
+use harbor::{Harbor, Table};
 use harbor_admin::progress;
 use harbor_admin::words::{self, count, thousands};
 use std::path::PathBuf;
@@ -33,7 +35,7 @@ pub struct ImportArgs {
     /// Leave out this column or field
     #[arg(long, value_name = "COLUMN")]
     skip: Vec<String>,
-    /// [default: csv if FILE ends so, and otherwise jsonl]
+    /// [default: jsonl if the file begins as JSON does, unless its name ends in .csv or .tsv]
     #[arg(long)]
     format: Option<FileFormat>,
     /// Replace the values that the cluster has for the same keys
@@ -55,40 +57,74 @@ struct Checking<'a> {
     args: &'a ImportArgs,
     import: Import,
     table: Option<Vec<u8>>,
-    /// What the cluster has for that table, or for the prefix.
+    /// By which the cells of that table are read.
     types: Option<TableTypes>,
     named: Vec<String>,
     bad: usize,
 }
 
 pub fn run(args: ImportArgs) -> Result<()> {
-    let text = read(&args)?;
-    let harbor = args.connection.open()?;
-    let mut checking = Checking::new(&args, &harbor)?;
-    let checked = match args.format.unwrap_or(FileFormat::of(&args.file)) {
-        FileFormat::Csv => checking.add_sheet(&text),
-        FileFormat::Jsonl => checking.add_json_lines(&text).map(|()| None),
-    };
-    drop(text);
-    let unwritten = || format!("nothing of {} was imported", args.file.display());
-    let inferred =
-        checked.and_then(|inferred| checking.verdict().map(|()| inferred)).with_context(unwritten)?;
+    // A message may quote the file, or the cluster's values.
+    import(&args).map_err(|error| anyhow!(without_controls(&format!("{error:#}"))))
+}
 
-    let load = checking.import.into_load();
+fn import(args: &ImportArgs) -> Result<()> {
+    let text = read(args)?;
+    let harbor = args.connection.open()?;
+    let unwritten = || format!("nothing of {} was imported", args.file.display());
+    let (import, inferred) = check(args, &harbor, &text).with_context(unwritten)?;
+    drop(text);
+
+    let load = import.into_load(if args.overwrite { Existing::Replaced } else { Existing::Kept });
     let values = load.value_count() as u64;
-    if !args.overwrite {
-        let bar = progress::bar("comparing", values);
-        load.run(Pass::Compare, |done| bar.inc(done as u64)).with_context(unwritten)?;
-    }
-    let (bar, pass) =
-        (progress::bar("importing", values), if args.overwrite { Pass::Overwrite } else { Pass::Add });
-    load.run(pass, |done| bar.inc(done as u64)).with_context(|| {
+    let bar = progress::bar("comparing", values);
+    let load = load.compare(|done| bar.inc(done as u64)).with_context(unwritten)?;
+    drop(bar);
+    let bar = progress::bar("importing", values);
+    load.store(|done| bar.inc(done as u64)).map_err(|error| {
         let (done, all) = (thousands(bar.position()), count(values, "value"));
-        format!("the import stopped after {done} of {all}. Those stay, and it is safe to run it again")
+        let cure = match error {
+            harbor::Error::Aborted(_) => "",
+            _ if args.overwrite => ", and another run with --overwrite begins anew",
+            _ => ", and it is safe to run it again",
+        };
+        anyhow!(error).context(format!("the import stopped after {done} of {all}. Those stay{cure}"))
     })?;
     drop(bar);
     show(format_args!("Imported {}.", count(values, "value")))?;
-    inferred.map_or(Ok(()), show)
+    inferred.into_iter().chain(remarks(&load.findings)).try_for_each(|it| show(without_controls(&it)))
+}
+
+/// Also returns how it has read the columns, if no type has told it.
+fn check(args: &ImportArgs, harbor: &Harbor, text: &str) -> Result<(Import, Option<String>)> {
+    let is_json = text.trim_start().chars().next().is_none_or(|first| "{[".contains(first));
+    let is_named_json = args.file.extension().is_some_and(|it| it.to_string_lossy().contains("json"));
+    let format = args.format.unwrap_or(if is_json || is_named_json {
+        FileFormat::of(&args.file)
+    } else {
+        FileFormat::Csv
+    });
+    let trust = if args.unchecked { Trust::All } else { Trust::Stored };
+    let mut checking = Checking::new(args, harbor, Import::new(harbor, trust, SharedTypes::read(harbor)?))?;
+    let mut inferred = checking.add_all(format, text);
+    if let Some(types) = checking.import.other_shared_types() {
+        checking = Checking::new(args, harbor, Import::with_files_types(harbor, trust, types))?;
+        inferred = checking.add_all(format, text);
+    }
+    let inferred = inferred?;
+    checking.verdict().map(|()| (checking.import, inferred))
+}
+
+fn remarks(Findings { keep_expiry, resumed, .. }: &Findings) -> impl Iterator<Item = String> {
+    let expiry = keep_expiry.iter().min().map(|first| {
+        let (keys, first) = (count(keep_expiry.len(), "key"), words::key(first));
+        format!("The file's expiry was not given to {keys} that the cluster had already, such as {first:?}.")
+    });
+    let queues = (!resumed.is_empty()).then(|| {
+        let queues = count(resumed.len(), "queue");
+        format!("An earlier run had begun {queues}. The items that it had added were not added again.")
+    });
+    expiry.into_iter().chain(queues)
 }
 
 fn read(args: &ImportArgs) -> Result<String> {
@@ -103,49 +139,52 @@ fn read(args: &ImportArgs) -> Result<String> {
 }
 
 impl<'a> Checking<'a> {
-    fn new(args: &'a ImportArgs, harbor: &Harbor) -> Result<Checking<'a>> {
-        let table = args.table.as_deref().map(words::parse_key);
-        let types = match &table {
-            Some(name) => Definition::read(harbor, name)?.map(|it| it.types),
-            None => None,
-        };
-        let import = Import::new(harbor, if args.unchecked { Trust::All } else { Trust::Stored })?;
+    fn new(args: &'a ImportArgs, harbor: &Harbor, import: Import) -> Result<Checking<'a>> {
+        let (table, mut types) = (args.table.as_deref().map(words::parse_key), None);
+        if let Some(name) = &table {
+            types = Definition::read(harbor, name)?.map(|it| it.types);
+            if let Some(types) = types.as_mut().filter(|it| is_open(&it.keys)) {
+                types.keys = type_of_stored_keys(harbor, name)?;
+            }
+        }
         Ok(Checking { args, import, table, types, named: Vec::new(), bad: 0 })
     }
 
-    /// Returns how it has read the columns, if no type has told it.
+    fn add_all(&mut self, format: FileFormat, text: &str) -> Result<Option<String>> {
+        match format {
+            FileFormat::Csv => self.add_sheet(text),
+            FileFormat::Jsonl => self.add_json_lines(text).map(|()| None),
+        }
+    }
+
     fn add_sheet(&mut self, text: &str) -> Result<Option<String>> {
-        let mut sheet = Sheet::parse(text)?;
-        self.args.skip.iter().try_for_each(|name| sheet.skip(name))?;
-        let mut types = self.types.clone().unwrap_or_default();
-        if self.table.is_none() {
-            ensure!(self.args.key.len() <= 1, "only a table's key can have several columns; give --table");
-            types.keys = ValueType::Text;
-            let columns = sheet.columns(&types, &self.args.key)?;
-            let first = sheet
-                .rows
-                .iter()
-                .find_map(|(_, row)| self.placed(sheet.line(&columns, row.as_ref().ok()?).ok()?).ok()?.key);
-            let (shared, first): (&SharedTypes, _) =
-                (self.import.shared_types(), first.and_then(|it| it.to_name().ok()));
-            types.rows = first.and_then(|key| shared.of(&key)).cloned().unwrap_or_default();
-        }
-        let columns = sheet.columns(&types, &self.args.key)?;
-        // A table that is made here has no type yet. The first program that writes to it gives it one.
-        self.define(1)?;
-        for (number, row) in progress::bar("checking", sheet.rows.len() as u64).wrap_iter(sheet.rows.iter()) {
-            self.add(*number, row.as_ref().map_err(String::clone).and_then(|row| sheet.line(&columns, row)))?;
-        }
-        let TableTypes { keys, rows } = columns.types();
-        let read_as = match rows {
-            ValueType::Record(fields) => {
-                Vec::from_iter(fields.iter().map(|it| format!("`{}` as {}", it.name, it.of))).join("; ")
+        let (shared, none) = (self.import.shared_types().clone(), ValueType::Any);
+        let prefix = self.args.prefix.as_deref().map(words::parse_key).unwrap_or_default();
+        let (is_table, names) = (self.table.is_some(), &self.args.key);
+        ensure!(is_table || names.len() <= 1, "only a table's key can have several columns; give --table");
+        let types = match is_table {
+            true => self.types.clone().unwrap_or_default(),
+            false => {
+                TableTypes { keys: ValueType::Text, rows: shared.of(&prefix).cloned().unwrap_or_default() }
             }
-            whole => format!("each value as {whole}"),
         };
-        let inferred =
-            format!("No program has given these a type. So each key was read as {keys}; {read_as}.");
-        Ok(Some(inferred).filter(|_| types.rows == ValueType::Any && !sheet.rows.is_empty()))
+        let fields = Vec::from_iter(fields_of(&types.rows).into_iter().flatten().map(|it| &it.name[..]));
+        let mut sheet = Sheet::parse(text, names, &fields)?;
+        self.args.skip.iter().try_for_each(|name| sheet.skip(name))?;
+        let keys = Keys::new(&sheet, names, &types.keys, &types.rows)?;
+        self.add_table()?;
+
+        let shared_type =
+            |key: &Value| shared.of(&[&prefix[..], &Json(key.clone()).to_name().ok()?].concat());
+        let type_of = |key: &Value| if is_table { &types.rows } else { shared_type(key).unwrap_or(&none) };
+        let (bar, expiry) =
+            (progress::bar("checking", sheet.rows.len() as u64), sheet.expiry().filter(|_| is_table));
+        let inferred = for_each_line(&keys, type_of, |number, line| {
+            bar.inc(1);
+            self.add(number, line.map(|line| FileLine { expires: line.expires.or(expiry), ..line }))
+        })?;
+        let note = format!("No program has given these a type. So it has read {}.", inferred.join("; "));
+        Ok(Some(note).filter(|_| !inferred.is_empty()))
     }
 
     fn add_json_lines(&mut self, text: &str) -> Result<()> {
@@ -154,7 +193,7 @@ impl<'a> Checking<'a> {
             "it is a JSON list. Give one object on each line, as `jq -c '.[]'` writes them"
         );
         if !self.args.key.is_empty() {
-            self.define(1)?;
+            self.add_table()?;
         }
         let mut source = None;
         for (number, text) in
@@ -177,18 +216,15 @@ impl<'a> Checking<'a> {
         Ok(())
     }
 
-    fn define(&mut self, number: usize) -> Result<()> {
-        match self.table {
-            Some(_) => {
-                self.add(number, Ok(FileLine { definition: Some(Box::default()), ..FileLine::default() }))
-            }
-            None => Ok(()),
-        }
+    fn add_table(&mut self) -> Result<()> {
+        let added = self.table.as_ref().map_or(Ok(()), |name| self.import.add_table(name));
+        self.note(1, added)
     }
 
     /// Its key's fields stay in it, unless its type lacks them.
     fn bare_record(&self, text: &str) -> Result<FileLine, String> {
         let mut fields = parse::<Value>(text)?.into_map().map_err(|_| "it is not a JSON object")?;
+        check_integers(text.as_bytes())?;
         fields.retain(|(name, _)| !self.args.skip.iter().any(|it| name.as_text() == Some(it)));
         let field = |name: &String| {
             let found = fields.iter().find(|(field, _)| field.as_text() == Some(name));
@@ -222,25 +258,28 @@ impl<'a> Checking<'a> {
         if let Some(table) = &self.table {
             line.table = Some(Json::of_name(table));
         }
-        let name =
-            [&mut line.table, &mut line.map, &mut line.queue, &mut line.key].into_iter().flatten().next();
-        if let Some((prefix, name)) = self.args.prefix.as_ref().zip(name) {
-            *name = Json::of_name(&[words::parse_key(prefix), name.to_name()?].concat());
+        match &self.args.prefix {
+            Some(prefix) => line.with_prefix(&words::parse_key(prefix)),
+            None => Ok(line),
         }
-        Ok(line)
     }
 
     fn add(&mut self, number: usize, line: Result<FileLine, String>) -> Result<()> {
-        match line
-            .and_then(|line| self.placed(line))
-            .map_err(Unfit::Bad)
-            .and_then(|line| self.import.add(number, &line))
-        {
+        let line = line.and_then(|line| self.placed(line)).map_err(Unfit::Bad);
+        let added = line.and_then(|line| self.import.add(number, &line));
+        self.note(number, added)
+    }
+
+    fn note(&mut self, number: usize, outcome: Result<(), Unfit>) -> Result<()> {
+        match outcome {
             Ok(()) => {}
             Err(Unfit::Cluster(error)) => return Err(error).context(format!("line {number}")),
             Err(Unfit::Bad(problem)) => {
                 self.bad += 1;
-                self.named.extend((self.bad <= MOST_NAMED).then(|| format!("\n  line {number}: {problem}")));
+                self.named.extend(
+                    (self.bad <= MOST_NAMED)
+                        .then(|| format!("\n  line {number}: {}", problem.replace('\n', "\\n"))),
+                );
             }
         }
         Ok(())
@@ -259,20 +298,45 @@ impl<'a> Checking<'a> {
     }
 }
 
+/// For a table with no type. One key must be one row, whatever other keys each file has.
+fn type_of_stored_keys(harbor: &Harbor, name: &[u8]) -> Result<ValueType> {
+    fn like(first: &AnyKey, last: &AnyKey) -> ValueType {
+        match (first, last) {
+            (AnyKey::Text(_), AnyKey::Text(_)) => ValueType::Text,
+            (AnyKey::Int(_), _) | (_, AnyKey::Int(_)) => {
+                ValueType::Either(vec![ValueType::Integer { min: None, max: None }, ValueType::Text])
+            }
+            (AnyKey::Tuple(first), AnyKey::Tuple(last)) => {
+                ValueType::Tuple(std::iter::zip(first, last).map(|(first, last)| like(first, last)).collect())
+            }
+            _ => ValueType::Any,
+        }
+    }
+    let table = Table::<AnyKey, Item>::new(name);
+    Ok(harbor.transaction().reads([name]).run(move |tx| {
+        let (first, last) = (table.range(..).limit(1).keys(tx)?, table.range(..).rev().limit(1).keys(tx)?);
+        Ok(first.first().zip(last.first()).map_or(ValueType::Any, |(first, last)| like(first, last)))
+    })?)
+}
+
 fn exported_line(text: &str) -> Result<FileLine, String> {
-    parse(text).map_err(|problem| match parse::<Value>(text) {
+    let line = parse::<FileLine>(text).map_err(|problem| match parse::<Value>(text) {
         Ok(Value::Map(_)) => {
             format!("{problem}. If each line is a bare record, name its key's field with --key")
         }
         Ok(_) => "it is not a JSON object".into(),
         Err(problem) => problem,
-    })
+    })?;
+    // A type's bounds are read with all their digits.
+    if line.key.is_some() || line.value.is_some() {
+        check_integers(text.as_bytes())?;
+    }
+    Ok(line)
 }
 
 fn parse<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, String> {
-    let parsed = serde_json::from_str(text).map_err(|error| {
+    serde_json::from_str(text).map_err(|error| {
         let problem = format!("{:.500}", error.to_string().replace(" at line 1 column ", " at column "));
         if error.is_data() { problem } else { format!("it is not one whole JSON object: {problem}") }
-    })?;
-    check_integers(text.as_bytes()).map(|()| parsed)
+    })
 }

@@ -1,91 +1,78 @@
-//! A CSV file: a header, and a row for each key.
+//! A CSV file as a header and rows of cells. The names that the header must have decide which line it is, and the delimiter.
 
-use super::cells;
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
-use harbor::records::{FileLine, Json, Presence, RecordField, TableTypes, Value, ValueType, shows};
+use std::borrow::Cow;
 
 /// The column with the row's line of JSON, for a row that its other cells would not give again.
-const EXACT: &str = "$exact";
+pub const EXACT: &str = "$exact";
 /// The key's column has the second name if a field has the first.
-const KEY: [&str; 2] = ["key", "$key"];
+pub const KEY: [&str; 2] = ["key", "$key"];
+/// Without `--key`, the first of these that the header has is the key's column.
+pub const USUAL_KEYS: [&str; 3] = [KEY[1], KEY[0], "id"];
 /// The column of values that are no records.
-const VALUE: &str = "value";
+pub const VALUE: &str = "value";
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A title and notes may come before the header.
 const HEADER_WITHIN: usize = 20;
+const NAME_THE_KEY: &str = "Name the key's column with --key, which shows the header";
 
 pub struct Sheet {
-    header: Vec<String>,
+    /// `None` for a column that is left out.
+    pub header: Vec<Option<String>>,
     /// Each with the number of its line, or why it is no row.
     pub rows: Vec<(usize, Result<StringRecord, String>)>,
-    has_decimal_comma: bool,
+    pub delimiter: u8,
+    /// Whether its first line begins as an export's does.
+    pub is_like_export: bool,
 }
 
-/// What each column of a sheet is.
-pub struct Columns {
-    keys: Vec<(usize, ValueType)>,
-    /// If the values are no records, there is one.
-    fields: Vec<(usize, RecordField)>,
-    is_record: bool,
-    exact: Option<usize>,
-    has_decimal_comma: bool,
+/// A row near the top that may be the header, if the file has this delimiter.
+#[derive(Clone)]
+struct Candidate {
+    delimiter: u8,
+    row: StringRecord,
+    /// The most cells that a row above it has filled.
+    widest_above: usize,
+    /// Whether the next rows have a cell for each of its own, and no more.
+    fits_rows: bool,
 }
 
 impl Sheet {
-    pub fn parse(text: &str) -> Result<Sheet> {
-        let records = |delimiter| {
-            let mut builder = ReaderBuilder::new();
-            builder
-                .delimiter(delimiter)
-                .has_headers(false)
-                .flexible(true)
-                .from_reader(text.as_bytes())
-                .into_records()
-        };
-        let filled = |record: &StringRecord| record.iter().filter(|cell| !cell.trim().is_empty()).count();
-        let is_filled = |record: &StringRecord| filled(record) > 0;
-        // The header is the first row with several cells. A row that no other is as wide as may be a title.
-        let header = DELIMITERS.into_iter().rev().filter_map(|delimiter| {
-            let top = Vec::from_iter(records(delimiter).flatten().filter(is_filled).take(HEADER_WITHIN));
-            let widest = top.iter().map(filled).max()?;
-            let header = top.iter().find(|it| filled(it) >= 2.max(widest.div_ceil(2)))?.clone();
-            let agreeing = top.iter().filter(|it| it.len() == header.len()).count();
-            Some((
-                std::cmp::Reverse(header.position()?.byte()),
-                (agreeing, filled(&header)),
-                delimiter,
-                header,
-            ))
-        });
-        let (start, _, delimiter, header) = header
-            .max_by_key(|&(start, fit, ..)| (fit.0 > 1, start, fit))
-            .context("it has no header that names a column of keys and at least one other")?;
+    /// `keys` are the names of the key's columns, if they were given, and `fields` those that the type has.
+    pub fn parse(text: &str, keys: &[String], fields: &[&str]) -> Result<Sheet> {
+        let Candidate { delimiter, row, .. } = find_header(text, keys, fields)?;
+        let (mut line, top) = (line_of(text, &row), place(&row));
+        let is_padded = row.iter().skip(1).all(|name| name.starts_with(' '));
+        let text = text[top..].trim_start_matches(['\r', '\n']);
+        let text = if is_padded { without_padding(text, delimiter.into()).into() } else { Cow::from(text) };
 
-        let is_padded = header.iter().skip(1).all(|name| name.starts_with(' '));
-        let header = Vec::from_iter(header.iter().map(|name| name.trim().to_owned()));
-        let mut records =
-            records(delimiter).flatten().skip_while(|it| place(it) <= start.0 as usize).peekable();
-        let (mut rows, mut line, mut counted) = (Vec::new(), 1, 0);
-        while let Some(mut record) = records.next() {
+        let mut records = records(&text, delimiter).peekable();
+        let names = records.next().unwrap_or_default();
+        let is_like_export = line == 1 && b",\t".contains(&delimiter) && KEY.contains(&&names[0]);
+        let named = |name: &str| Some(name.trim().to_owned()).filter(|it| !it.is_empty());
+        let mut header = Vec::from_iter(names.iter().map(named));
+        let width = header.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        let (mut rows, mut counted) = (Vec::new(), 0);
+        while let Some(record) = records.next() {
             let raw = &text[place(&record)..records.peek().map_or(text.len(), place)];
             let start = place(&record) + raw.len() - raw.trim_start_matches(['\r', '\n']).len();
             line += line_ends(&text[counted..start]);
             counted = start;
-            if is_padded {
-                record.trim();
-            }
-            let is_named = |at: usize| header.get(at).is_some_and(|name| !name.is_empty());
-            let named = header.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-            let row = if raw.trim().contains(['\n', '\r']) && raw.matches('"').count() % 2 == 1 {
-                Err("a quote is not closed".into())
-            } else if !is_filled(&record) {
-                continue;
-            } else if record.len() < named {
-                Err(format!("it has {} cells, and the header {named}", record.len()))
-            } else if let Some((_, cell)) =
-                record.iter().enumerate().find(|(at, it)| !is_named(*at) && !it.trim().is_empty())
+            let is_stray = |&(at, cell): &(usize, &str)| {
+                at > 0 && header.get(at).is_none_or(Option::is_none) && !cell.trim().is_empty()
+            };
+            let runs_to_the_end =
+                records.peek().is_none() && self::records(&format!("{raw}\n."), delimiter).count() < 2;
+            let row = if runs_to_the_end
+                || raw.trim().contains(['\n', '\r']) && raw.matches('"').count() % 2 == 1
             {
+                Err("a quote is not closed".into())
+            } else if filled(&record) == 0 {
+                continue;
+            } else if record.len() < width {
+                Err(format!("it has {} cells, and the header {width}", record.len()))
+            } else if let Some((_, cell)) = record.iter().enumerate().find(is_stray) {
                 Err(format!(
                     "its cell {cell:.80?} is in no column of the header. A cell that has the delimiter needs quotes"
                 ))
@@ -94,259 +81,184 @@ impl Sheet {
             };
             rows.push((line, row));
         }
-        Ok(Sheet { header, rows, has_decimal_comma: delimiter == b';' })
+        // pandas gives its index no name. One that only counts the rows says nothing, unless it is the key.
+        let firsts = || rows.iter().filter_map(|(_, row)| row.as_ref().ok()).map(|row| row[0].trim());
+        let has_key = keys.iter().any(|it| !it.is_empty())
+            || keys.is_empty() && header.iter().flatten().any(|name| is_among(name, &USUAL_KEYS));
+        let says_nothing = firsts().all(str::is_empty)
+            || has_key && firsts().zip(0..).all(|(cell, nth)| cell.parse() == Ok(nth));
+        if header[0].is_none() && !says_nothing {
+            header[0] = Some(String::new());
+        }
+        Ok(Sheet { header, rows, delimiter, is_like_export })
     }
 
     /// Leaves out the column of this name.
     pub fn skip(&mut self, name: &str) -> Result<()> {
-        let at = self.header.iter().position(|it| alike(it, name));
+        let at = self.find(name).or(self.header.iter().position(|it| name.is_empty() && it.is_none()));
         let at =
-            at.with_context(|| format!("--skip: there is no column {name:?}, only {:?}", self.header))?;
-        self.header[at].clear();
+            at.with_context(|| format!("--skip: there is no column {name:?}, only {:?}", self.names()))?;
+        self.header[at] = None;
         Ok(())
     }
 
-    /// The header, and a row for each line.
-    pub fn records_of(lines: &[FileLine], types: &TableTypes) -> Result<Vec<StringRecord>> {
-        let values = || lines.iter().filter_map(|line| Some(&line.value.as_ref()?.0));
-        let is_record =
-            |value: &Value| value.as_map().is_some_and(|it| it.iter().all(|(name, _)| name.is_text()));
-        let mut header =
-            Vec::from_iter(fields_of(&types.rows).into_iter().flatten().map(|it| it.name.clone()));
-        let mut named = std::collections::HashSet::<String>::from_iter(header.clone());
-        for (name, _) in values().filter(|it| is_record(it)).filter_map(Value::as_map).flatten() {
-            header.extend(
-                name.as_text()
-                    .filter(|it| !named.contains(*it) && named.insert((*it).into()))
-                    .map(String::from),
+    /// With their places.
+    pub fn columns(&self) -> impl Iterator<Item = (usize, &str)> + Clone {
+        self.header.iter().enumerate().filter_map(|(at, name)| Some((at, name.as_deref()?)))
+    }
+
+    pub fn names(&self) -> Vec<&str> {
+        self.columns().map(|(_, name)| name).collect()
+    }
+
+    pub fn name(&self, at: usize) -> &str {
+        self.header[at].as_deref().unwrap_or_default()
+    }
+
+    pub fn find(&self, name: &str) -> Option<usize> {
+        let alike = || self.columns().find(|it| alike(it.1, name));
+        self.columns().find(|it| it.1 == name).or_else(alike).map(|(at, _)| at)
+    }
+
+    /// With the numbers of their lines.
+    pub fn good_rows(&self) -> impl Iterator<Item = (usize, &StringRecord)> + Clone {
+        self.rows.iter().filter_map(|(line, row)| Some((*line, row.as_ref().ok()?)))
+    }
+
+    /// Fails if the row looks like a part of the sheet's layout, and not like data.
+    pub fn check_is_data(&self, row: &StringRecord) -> Result<(), String> {
+        if self.columns().all(|(at, name)| row[at].trim() == name) {
+            return Err("it repeats the header".into());
+        }
+        let mut cells = row.iter().map(str::trim).filter(|it| !it.is_empty());
+        let Some(first) = cells.next() else { return Err("it is empty".into()) };
+        let is_last =
+            self.rows.len() > 2 && self.rows.last().is_some_and(|(_, last)| last.as_ref() == Ok(row));
+        let is_number = |cell| super::spelling::Number::parse(cell).is_some();
+        if is_last && is_among(first, &["total", "totals", "grand total", "sum"]) && cells.all(is_number) {
+            return Err(
+                "it may be the total of the rows above. Delete it, or move it up if it is a row like those"
+                    .into(),
             );
         }
-        // A map whose keys differ from row to row would make a column of each.
-        let is_tidy = |name: &String| name.trim() == name && !name.is_empty() && !name.starts_with('$');
-        let has_fields = !header.is_empty() && header.len() <= 1000 && header.iter().all(is_tidy);
-        if !(has_fields
-            && values().all(is_record)
-            && (fields_of(&types.rows).is_some() || is_open(&types.rows)))
-        {
-            header = vec![VALUE.into()];
-        }
-        header.insert(0, KEY[usize::from(header.iter().any(|name| alike(name, KEY[0])))].into());
-
-        let rows = lines.iter().map(|line| (0, Ok(cells_of(line, &header, 0)))).collect();
-        let sheet = Sheet { header, rows, has_decimal_comma: false };
-        let columns = sheet.columns(types, &[]).ok();
-        let mut records = Vec::from_iter(sheet.rows.into_iter().filter_map(|(_, row)| row.ok()));
-        let is_same = |a: &Option<Json>, b: &Option<Json>| {
-            a.as_ref().zip(b.as_ref()).is_some_and(|(a, b)| shows(&a.0, &b.0))
-        };
-        let exact = std::iter::zip(lines, &records).map(|(line, record)| {
-            let again = columns.as_ref().map(|columns| columns.cells_as_line(record)).unwrap_or_default();
-            let comes_back = is_same(&again.key, &line.key) && is_same(&again.value, &line.value);
-            let is_usual = comes_back && line.stored.is_none() && line.expires.is_none();
-            if is_usual {
-                Ok(String::new())
-            } else {
-                serde_json::to_string(&FileLine { table: None, ..line.clone() })
-            }
-        });
-        let (exact, mut header) = (exact.collect::<Result<Vec<_>, _>>()?, StringRecord::from(sheet.header));
-        if exact.iter().any(|it| !it.is_empty()) {
-            header.push_field(EXACT);
-            std::iter::zip(&mut records, exact).for_each(|(record, exact)| record.push_field(&exact));
-        }
-        records.insert(0, header);
-        Ok(records)
-    }
-
-    /// `keys` names the key's columns. With none, it is `key` or `id`, or else the first that is no field.
-    pub fn columns(&self, types: &TableTypes, keys: &[String]) -> Result<Columns> {
-        let named = || self.header.iter().enumerate().filter(|(_, name)| !name.is_empty());
-        if let Some((_, name)) = named().find(|(at, name)| self.header[..*at].contains(name)) {
-            bail!("the header has the column {name:?} twice");
-        }
-        let find = |name: &str| {
-            named().find(|it| it.1 == name).or_else(|| named().find(|it| alike(it.1, name))).map(|it| it.0)
-        };
-        let mut keys = keys
-            .iter()
-            .map(|name| {
-                find(name)
-                    .with_context(|| format!("--key: there is no column {name:?}, only {:?}", self.header))
-            })
-            .collect::<Result<Vec<_>>>()?;
-        if keys.is_empty() {
-            let is_no_field = |name: &str| {
-                fields_of(&types.rows).is_some_and(|all| !all.iter().any(|it| alike(&it.name, name)))
-            };
-            let usual = [KEY[1], KEY[0], "id"].into_iter().find_map(find);
-            keys.extend(usual.or(named().find(|it| is_no_field(it.1)).or(named().next()).map(|it| it.0)));
-        }
-        let typed = |at: usize, of: &ValueType| match is_open(of) {
-            true => cells::infer(
-                self.rows.iter().filter_map(|(_, row)| row.as_ref().ok()?.get(at)),
-                self.has_decimal_comma,
-            ),
-            false => of.clone(),
-        };
-        let key_type = |nth: usize| match &types.keys {
-            ValueType::Tuple(fields) if keys.len() > 1 => fields.get(nth).unwrap_or(&ValueType::Any),
-            _ if keys.len() > 1 => &ValueType::Any,
-            whole => whole,
-        };
-        let exact = named().find(|it| it.1 == EXACT).map(|it| it.0);
-        let others = Vec::from_iter(named().filter(|(at, _)| !keys.contains(at) && Some(*at) != exact));
-        let field = |at, name: &str, of, presence| {
-            (at, RecordField { name: name.into(), of: typed(at, of), presence })
-        };
-        let is_one_value = matches!(others[..], [(_, name)] if name == VALUE);
-        let (is_record, fields) = match fields_of(&types.rows) {
-            Some(fields) if !is_one_value || fields.iter().any(|it| it.name == VALUE) => {
-                let is_key_alone = |at: usize| keys.contains(&at) && self.header[at] == KEY[1];
-                let found = fields
-                    .iter()
-                    .filter_map(|it| Some((find(&it.name).filter(|&at| !is_key_alone(at))?, it)));
-                let found = Vec::from_iter(found.map(|(at, it)| field(at, &it.name, &it.of, it.presence)));
-                let names = Vec::from_iter(fields.iter().map(|it| &it.name));
-                // An export's older rows may have fields that the type has lost.
-                if let Some((_, name)) =
-                    others.iter().find(|(at, _)| exact.is_none() && found.iter().all(|it| it.0 != *at))
-                {
-                    bail!(
-                        "the column {name:?} is none of the fields {names:?}. The first row must be a header; --key names the key's column, and --skip leaves one out"
-                    );
-                }
-                let is_lacking =
-                    |it: &&RecordField| it.presence == Presence::Needed && find(&it.name).is_none();
-                if let Some(lacking) = fields.iter().find(is_lacking) {
-                    bail!("it has no column for the field {:?}, only {:?}", lacking.name, self.header);
-                }
-                (true, found)
-            }
-            _ if is_open(&types.rows) && !is_one_value => (
-                true,
-                others.iter().map(|&(at, name)| field(at, name, &ValueType::Any, Presence::Needed)).collect(),
-            ),
-            _ => {
-                ensure!(
-                    others.len() == 1,
-                    "each value is {}, so it must have one column beside the key's",
-                    types.rows
-                );
-                (false, vec![field(others[0].0, VALUE, &types.rows, Presence::Needed)])
-            }
-        };
-        let keys = keys.iter().enumerate().map(|(nth, &at)| (at, typed(at, key_type(nth)))).collect();
-        Ok(Columns { keys, fields, is_record, exact, has_decimal_comma: self.has_decimal_comma })
-    }
-
-    /// A row's key and value.
-    pub fn line(&self, columns: &Columns, row: &StringRecord) -> Result<FileLine, String> {
-        if let Some(exact) = columns.exact.and_then(|at| row.get(at)).filter(|it| !it.trim().is_empty()) {
-            let line: FileLine =
-                serde_json::from_str(exact).map_err(|error| format!("its {EXACT} is damaged: {error}"))?;
-            let cells = cells_of(&line, &self.header, columns.keys[0].0);
-            let mut pairs = std::iter::zip(&cells, row).enumerate();
-            let is_unchanged =
-                pairs.all(|(at, (exported, cell))| Some(at) == columns.exact || exported == cell);
-            return Ok(if is_unchanged {
-                line
-            } else {
-                FileLine { expires: line.expires, ..columns.cells_as_line(row) }
-            });
-        }
-        if let Some(at) = columns
-            .with_floats()
-            .find(|&at| self.has_decimal_comma && cells::may_have_thousands(row[at].trim()))
-        {
-            let (cell, name) = (row[at].trim(), &self.header[at]);
-            let (whole, decimal) = (cell.replace([',', '.'], ""), cell.replace('.', ","));
-            return Err(format!(
-                "{cell:?}, in the column {name:?}, can be read in two ways. Write {whole} or {decimal}0"
-            ));
-        }
-        match columns.keys.iter().find(|(at, _)| row[*at].is_empty()) {
-            Some((at, _)) => Err(format!("its key, in the column {:?}, is empty", self.header[*at])),
-            None => Ok(columns.cells_as_line(row)),
-        }
+        Ok(())
     }
 }
 
-impl Columns {
-    /// The types by which it reads.
-    pub fn types(&self) -> TableTypes {
-        let mut keys = Vec::from_iter(self.keys.iter().map(|(_, of)| of.clone()));
-        let mut fields = Vec::from_iter(self.fields.iter().map(|(_, field)| field.clone()));
-        TableTypes {
-            keys: if keys.len() == 1 { keys.remove(0) } else { ValueType::Tuple(keys) },
-            rows: if self.is_record { ValueType::Record(fields) } else { fields.remove(0).of },
-        }
+fn find_header(text: &str, keys: &[String], fields: &[&str]) -> Result<Candidate> {
+    // Excel takes the delimiter from such a first line.
+    let told =
+        text.strip_prefix("sep=").and_then(|rest| rest.bytes().next()).filter(|it| DELIMITERS.contains(it));
+    let mut candidates = Vec::new();
+    for delimiter in DELIMITERS.into_iter().filter(|&it| told.is_none_or(|told| told == it)) {
+        let top = records(text, delimiter).skip(told.iter().len()).filter(|it| filled(it) > 0);
+        let top = Vec::from_iter(top.take(HEADER_WITHIN));
+        // An index with no name may be the key.
+        let is_wide =
+            |row: &StringRecord| filled(row) >= 2 || row.len() >= 2 && row[0].is_empty() && keys == [""];
+        candidates.extend(top.iter().enumerate().filter(|(_, row)| is_wide(row)).map(|(at, row)| {
+            Candidate {
+                delimiter,
+                row: row.clone(),
+                widest_above: top[..at].iter().map(filled).max().unwrap_or(0),
+                fits_rows: top[at..].iter().all(|it| it.len() == row.len()),
+            }
+        }));
     }
-
-    /// The columns whose cells may be read as floats.
-    fn with_floats(&self) -> impl Iterator<Item = usize> {
-        let fields = self.fields.iter().map(|(at, field)| (at, &field.of));
-        let all = self.keys.iter().map(|(at, of)| (at, of)).chain(fields);
-        let is_float = |of: &&ValueType| matches!(of, ValueType::F32 | ValueType::Float);
-        all.filter(move |(_, of)| of.alternatives().iter().any(is_float)).map(|(at, _)| *at)
-    }
-
-    /// With no key if that is empty, as an import refuses it then.
-    fn cells_as_line(&self, row: &StringRecord) -> FileLine {
-        let read = |at: usize, of| cells::read(of, &row[at], self.has_decimal_comma);
-        let mut keys = Vec::from_iter(self.keys.iter().map(|(at, of)| read(*at, of)));
-        let key = if keys.len() == 1 { keys.remove(0) } else { Value::Array(keys) };
-        let is_left_out = |(at, field): &&(usize, RecordField)| {
-            let has_default = matches!(field.presence, Presence::Defaulted | Presence::OmittedIfEmpty);
-            has_default
-                && row[*at].is_empty()
-                && !field.of.alternatives().iter().any(|it| matches!(it, ValueType::Text | ValueType::Null))
+    candidates.sort_by_key(|it| line_of(text, &it.row));
+    let first =
+        candidates.first().context("it has no header that names a column of keys and at least one other")?;
+    let count = |it: &Candidate, names: &[&str]| {
+        let has = |name: &&&str| {
+            !name.is_empty() && it.row.iter().any(|cell| alike(cell.trim().trim_matches('"'), name))
         };
-        let fields = self.fields.iter().filter(|it| !is_left_out(it));
-        let mut fields =
-            Vec::from_iter(fields.map(|(at, field)| (field.name[..].into(), read(*at, &field.of))));
-        let value = if self.is_record { Value::Map(fields) } else { fields.remove(0).1 };
-        let key = self.keys.iter().all(|(at, _)| !row[*at].is_empty()).then_some(Json(key));
-        FileLine { key, value: Some(Json(value)), ..FileLine::default() }
-    }
-}
-
-/// As an export writes them under this header.
-fn cells_of(line: &FileLine, header: &[String], key: usize) -> StringRecord {
-    let value = line.value.as_ref().map(|it| &it.0);
-    let is_one_value =
-        header.iter().enumerate().all(|(at, name)| at == key || name == VALUE || name == EXACT);
-    let cell = |(at, name): (usize, &String)| {
-        let field = || Some(&value?.as_map()?.iter().find(|(field, _)| field.as_text() == Some(name))?.1);
-        let value = if at == key {
-            line.key.as_ref().map(|it| &it.0)
-        } else if is_one_value {
-            value
-        } else {
-            field()
-        };
-        value.map(cells::write).unwrap_or_default()
+        names.iter().filter(has).count()
     };
-    header.iter().enumerate().map(cell).collect()
+    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+    let is_export =
+        |it: &&Candidate| place(&it.row) == 0 && KEY.contains(&&it.row[0]) && count(it, &keys) == keys.len();
+    if let Some(export) = candidates.iter().find(is_export) {
+        return Ok(export.clone());
+    }
+    let known = |it: &Candidate| (count(it, &keys) + count(it, fields), count(it, &USUAL_KEYS));
+    let best = candidates.iter().rev().max_by_key(|it| known(it)).unwrap_or(first);
+    let (top, line) = (line_of(text, &first.row), line_of(text, &best.row));
+    if known(best).0 > 0 {
+        return Ok(best.clone());
+    }
+    if known(best).1 > 0 {
+        let is_clear = best.widest_above < filled(&best.row);
+        ensure!(
+            is_clear,
+            "line {top} may be the header, or a title above the header in line {line}. {NAME_THE_KEY}"
+        );
+        return Ok(best.clone());
+    }
+    let next = text.get(place(&first.row)..).unwrap_or_default().trim_start().lines().nth(1);
+    let is_set_apart =
+        next.is_some_and(|it| it.chars().all(|it| it == first.delimiter.into() || it.is_whitespace()));
+    ensure!(
+        !is_set_apart,
+        "line {top} has an empty row below it, and so may be a title or the header. {NAME_THE_KEY}"
+    );
+    match Vec::from_iter(candidates.iter().filter(|it| it.fits_rows && line_of(text, &it.row) == top))[..] {
+        [] => Ok(first.clone()),
+        [only] => Ok(only.clone()),
+        [one, other, ..] => {
+            let [one, other] = [one, other].map(|it| char::from(it.delimiter));
+            bail!("its delimiter may be {one:?} or {other:?}. {NAME_THE_KEY}")
+        }
+    }
 }
 
-fn fields_of(rows: &ValueType) -> Option<&[RecordField]> {
-    if let [ValueType::Record(fields)] = rows.alternatives()[..] { Some(fields) } else { None }
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord> {
+    let mut builder = ReaderBuilder::new();
+    builder
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(text.as_bytes())
+        .into_records()
+        .flatten()
 }
 
-/// Whether it says nothing of how a cell is to be read.
-fn is_open(of: &ValueType) -> bool {
-    matches!(of.alternatives()[..], [ValueType::Any | ValueType::Json])
+/// A quote counts only as the first character of its cell, so the spaces before it must go first.
+fn without_padding(text: &str, delimiter: char) -> String {
+    let (mut is_at_start, mut has_quotes, mut is_quoted) = (true, false, false);
+    let is_kept = |&it: &char| {
+        if is_at_start && it == ' ' {
+            return false;
+        }
+        has_quotes = if is_at_start { it == '"' } else { has_quotes };
+        is_quoted ^= has_quotes && it == '"';
+        is_at_start = !is_quoted && [delimiter, '\n', '\r'].contains(&it);
+        true
+    };
+    text.chars().filter(is_kept).collect()
 }
 
 /// People write `Due At` for `due_at`.
-fn alike(one: &str, other: &str) -> bool {
+pub fn alike(one: &str, other: &str) -> bool {
     let letters =
         |name: &str| String::from_iter(name.to_lowercase().chars().filter(|it| !" _-".contains(*it)));
     letters(one) == letters(other)
 }
 
+fn is_among(name: &str, names: &[&str]) -> bool {
+    names.iter().any(|it| alike(name, it))
+}
+
+fn filled(record: &StringRecord) -> usize {
+    record.iter().filter(|cell| !cell.trim().is_empty()).count()
+}
+
+/// Empty lines before it count as its own.
 fn place(record: &StringRecord) -> usize {
     record.position().map_or(0, |position| position.byte() as usize)
+}
+
+fn line_of(text: &str, record: &StringRecord) -> usize {
+    1 + line_ends(&text[..text.len() - text[place(record)..].trim_start_matches(['\r', '\n']).len()])
 }
 
 fn line_ends(text: &str) -> usize {

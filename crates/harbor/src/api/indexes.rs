@@ -17,10 +17,13 @@ impl Harbor {
 
     /// Drops an index of `table`, if it has one of that name, and blocks until its entries are gone. Others may write meanwhile.
     pub fn drop_index<K, R>(&self, table: &Table<K, R>, index: &str) -> Result<()> {
-        self.work_through(IndexWork::to_drop(table, index))
+        // A repeat could meet another index of that name.
+        let first = IndexWork::to_drop(table, index);
+        self.once(&[], move |tx| first.run(tx).map(|_| tx.handle().note_removal()))?;
+        self.work_through(IndexWork::to_purge(table))
     }
 
-    fn work_through(&self, first: IndexWork) -> Result<()> {
+    pub(super) fn work_through(&self, first: IndexWork) -> Result<()> {
         let (mut next, mut outcome) = (Some(first), Ok(()));
         while let Some(work) = next {
             let body = work.clone();

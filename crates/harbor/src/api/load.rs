@@ -1,13 +1,16 @@
-//! Loading a table in batches, each a transaction.
+//! Loading a table in batches. Each of its transactions commits [once](Harbor::once) at most.
 
 use super::batches::Batches;
 use super::handle::Harbor;
 use crate::body::{Tx, nesting};
-use crate::collections::{AnyKey, Element, Item, OrderedKey, Table};
+use crate::collections::{AnyKey, Element, IndexWork, Item, OrderedKey, Table};
+use crate::encoding::typed::Storable;
+use crate::encoding::value_type::TableTypes;
 use crate::error::{Error, Result};
-use crate::tree::table::{LoadStep, RawTable, RowsWritten};
+use crate::tree::table::{LoadStep, RawTable};
 use crate::tree::{Changes, IndexEntry};
 use harbor_core::client::Failure;
+use parking_lot::Mutex;
 use std::borrow::Borrow;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -20,6 +23,8 @@ const ENTRIES_A_BATCH: usize = 50_000;
 pub(crate) struct Loader {
     harbor: Harbor,
     table: Table<AnyKey, Item>,
+    /// If the rows were checked by the table's types, and so belong only in a table that has these.
+    types: Option<Arc<TableTypes>>,
     /// While the table's indexes wait for these entries.
     step: Option<LoadStep>,
     entries: Vec<IndexEntry>,
@@ -34,8 +39,8 @@ pub struct BackgroundLoad {
 impl Harbor {
     /// Adds or replaces any number of rows, in batches, and blocks until all are stored. Returns how many keys were new.
     ///
-    /// Each batch is atomic, and the load is not. If it fails, some rows stay, and it can be run again. It is quickest with
-    /// keys that rise. If the table is empty and the rows are over 10,000, its indexes that are not unique are filled last,
+    /// Each batch is atomic, and the load is not. No batch is stored twice. If it fails, some rows stay, and it can be run again.
+    /// It is quickest with keys that rise. If the table is empty and the rows are over 10,000, its indexes that are not unique are filled last,
     /// which is several times quicker. They answer no query until then, or if this process dies, until the next
     /// [`Harbor::build_indexes`] or load.
     pub fn load<K: OrderedKey, R: Element>(
@@ -60,7 +65,7 @@ impl BackgroundLoad {
         let load = move || {
             let mut batches = received.iter().peekable();
             let Some(first) = batches.next() else { return Ok(0) };
-            let mut loader = Loader::begin(&harbor, table, batches.peek().is_some())?;
+            let mut loader = Loader::begin(&harbor, table, None, batches.peek().is_some())?;
             let added =
                 [first].into_iter().chain(batches).map(|rows| loader.store(rows)).sum::<Result<usize>>();
             drop(received);
@@ -90,10 +95,19 @@ impl BackgroundLoad {
 
 impl Loader {
     /// Only a large load is worth putting the indexes off.
-    pub fn begin(harbor: &Harbor, table: Table<AnyKey, Item>, is_large: bool) -> Result<Loader> {
-        let mut loader = Loader { harbor: harbor.clone(), table, step: None, entries: Vec::new() };
+    pub fn begin(
+        harbor: &Harbor,
+        table: Table<AnyKey, Item>,
+        types: Option<TableTypes>,
+        is_large: bool,
+    ) -> Result<Loader> {
+        let (types, entries) = (types.map(Arc::new), Vec::new());
+        let mut loader = Loader { harbor: harbor.clone(), table, types, step: None, entries };
         if is_large {
-            loader.step = loader.repeat(|table, tx| table.begin_load(tx))?;
+            let types = loader.types.clone();
+            loader.step = loader.change(move |table, tx| {
+                must_have(table, types.as_deref()).and_then(|()| table.begin_load(tx))
+            })?;
         }
         Ok(loader)
     }
@@ -104,31 +118,38 @@ impl Loader {
         rows: Changes,
         check: Option<impl Fn(&mut Tx) -> Result<()> + Send + Sync + 'static>,
     ) -> Result<usize> {
-        let (step, table) = (self.step, self.table.untyped.clone());
-        let RowsWritten { added, put_off, .. } = self.until_known(move |tx| {
-            let written = table.load(tx, &rows, step)?;
-            match check.as_ref().filter(|_| written.added < rows.len()) {
-                Some(check) => {
-                    tx.rollback();
-                    check(tx).and_then(|()| table.load(tx, &rows, step))
-                }
-                None => Ok(written),
+        let (step, table, types) = (self.step, self.table.untyped.clone(), self.types.clone());
+        // The entries are too many for a receipt, which has only the number of the run that made them.
+        let last_run = Arc::new(Mutex::new((0_u64, None)));
+        let runs = last_run.clone();
+        let (added, run) = self.once(move |tx| {
+            must_have(&table.open(tx, |_| Vec::new())?, types.as_deref())?;
+            let untouched = tx.savepoint();
+            let mut written = table.load(tx, &rows, step)?;
+            if let Some(check) = check.as_ref().filter(|_| written.added < rows.len()) {
+                tx.rollback_to(untouched);
+                written = check(tx).and_then(|()| table.load(tx, &rows, step))?;
             }
+            let mut last = runs.lock();
+            *last = (last.0 + 1, written.put_off);
+            Ok((written.added, last.0))
         })?;
-        // If a batch in doubt had committed, its entries are lost, and its second try was out of step.
+        let (last, put_off) = std::mem::take(&mut *last_run.lock());
+        // Without them it is out of step, and a backfill finishes the indexes.
+        let put_off = put_off.filter(|_| last == run);
         self.step = step.map(LoadStep::next).filter(|_| put_off.is_some());
         self.entries.extend(put_off.into_iter().flatten());
         Ok(added)
     }
 
-    /// Leaves the table's indexes ready.
+    /// Leaves those indexes ready that the table still has.
     pub fn end(mut self) -> Result<()> {
         self.entries.sort_unstable();
         let entries = Arc::new(std::mem::take(&mut self.entries));
         let mut batches = Batches::new(entries.len(), ENTRIES_A_BATCH);
         while let Some((batch, step)) = batches.current().zip(self.step) {
             let entries = entries.clone();
-            match self.repeat(move |table, tx| table.add_loaded(tx, &entries[batch.clone()], step)) {
+            match self.change(move |table, tx| table.add_loaded(tx, &entries[batch.clone()], step)) {
                 Err(Error::Failed(Failure::TooLarge | Failure::TimeLimit)) if batches.halve() => {}
                 is_in_step => {
                     self.step = is_in_step?.then_some(step.next());
@@ -137,12 +158,8 @@ impl Loader {
             }
         }
         let step = self.step;
-        let unbuilt = self.repeat(move |table, _| table.end_load(step))?;
-        if unbuilt.is_empty() {
-            return Ok(());
-        }
-        let table = Table::<AnyKey, Item>::new(self.table.key());
-        self.harbor.build_indexes(&unbuilt.into_iter().fold(table, Table::with_index))
+        let are_ready = self.change(move |table, _| table.end_load(step))?;
+        if are_ready { Ok(()) } else { self.harbor.work_through(IndexWork::to_finish(&self.table)) }
     }
 
     fn store(&mut self, mut rows: Changes) -> Result<usize> {
@@ -160,28 +177,27 @@ impl Loader {
         Ok(added)
     }
 
-    fn repeat<T: Send + 'static>(
+    fn change<T: Storable + Send + 'static>(
         &self,
         work: impl Fn(&mut RawTable, &mut Tx) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         let table = self.table.untyped.clone();
-        self.until_known(move |tx| table.change(tx, &work))
+        self.once(move |tx| table.change(tx, &work))
     }
 
-    /// Each of its transactions may be repeated.
-    fn until_known<T: Send + 'static>(
+    fn once<T: Storable + Send + 'static>(
         &self,
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        let body = Arc::new(body);
-        loop {
-            let (body, root) = (body.clone(), [self.table.key()]);
-            let transaction = self.harbor.transaction();
-            let transaction = if self.step.is_some() { transaction.writes(root) } else { transaction };
-            match transaction.run(move |tx| body(tx)) {
-                Err(Error::Failed(Failure::Unknown)) => {}
-                known => return known,
-            }
-        }
+        self.harbor.once(self.step.map(|_| self.table.key()).as_slice(), body)
+    }
+}
+
+fn must_have(table: &RawTable, types: Option<&TableTypes>) -> Result<()> {
+    match types.is_none_or(|types| table.exists() && table.types() == types) {
+        true => Ok(()),
+        false => Err(Error::abort(
+            "the table has been deleted, or has got another type, since its rows were checked",
+        )),
     }
 }

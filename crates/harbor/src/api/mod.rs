@@ -18,6 +18,7 @@ pub mod inspect;
 pub(crate) mod load;
 mod local_node;
 mod lull;
+pub(crate) mod once;
 pub(crate) mod own_keys;
 mod pending;
 mod procedure;

@@ -14,6 +14,8 @@ const BATCH: usize = 1000;
 pub struct IndexWork {
     table: TableHandle,
     step: IndexStep,
+    /// Finds the next index to build, if there is one.
+    choose: fn(&mut RawTable, &mut Tx) -> Result<Option<Backfill>>,
     batch: usize,
 }
 
@@ -36,7 +38,18 @@ enum IndexStep {
 impl IndexWork {
     /// Builds those that the handle declares.
     pub fn to_build<K, R>(table: &Table<K, R>) -> IndexWork {
-        IndexWork { table: table.untyped.clone(), step: IndexStep::Begin, batch: BATCH }
+        let choose = |table: &mut RawTable, tx: &mut Tx| table.begin_backfill(tx);
+        IndexWork { table: table.untyped.clone(), step: IndexStep::Begin, choose, batch: BATCH }
+    }
+
+    /// Fills those that loads have left unfinished. It adds no index, and makes no table.
+    pub(crate) fn to_finish<K, R>(table: &Table<K, R>) -> IndexWork {
+        IndexWork { choose: |table, _| table.resume_backfill(), ..IndexWork::to_build(table) }
+    }
+
+    /// Removes the entries of those that are dropped.
+    pub(crate) fn to_purge<K, R>(table: &Table<K, R>) -> IndexWork {
+        IndexWork { step: IndexStep::Purge, ..IndexWork::to_build(table) }
     }
 
     /// Drops one.
@@ -80,7 +93,7 @@ impl IndexWork {
                 tx.handle().note_removal();
                 return Ok(table.purge(tx, self.batch)?.then_some(IndexStep::Purge));
             }
-            IndexStep::Begin => table.begin_backfill(tx)?.map_or(IndexStep::Purge, IndexStep::List),
+            IndexStep::Begin => (self.choose)(table, tx)?.map_or(IndexStep::Purge, IndexStep::List),
             IndexStep::List(last) => match table.next_page(tx, last, self.batch)? {
                 Some(page) => IndexStep::Fill { last: last.clone(), page },
                 None => IndexStep::Begin,

@@ -43,6 +43,6 @@ impl TableLoad {
 
     /// Returns whether the indexes are ready, and need no backfill.
     pub fn end<K, R>(&self, tx: &mut Tx, table: &Table<K, R>) -> Result<bool> {
-        Ok(table.untyped.change(tx, |table, _| table.end_load(self.step))?.is_empty())
+        table.untyped.change(tx, |table, _| table.end_load(self.step))
     }
 }

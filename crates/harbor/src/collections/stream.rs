@@ -148,16 +148,7 @@ impl<T: Element> Stream<T> {
         self.open(tx)?.groups(tx)
     }
 
-    /// For an import, which then adds entries with any ids. The groups stay.
-    pub(crate) fn forget_entries(&self, tx: &mut Tx) -> Result<()> {
-        self.change(tx, |tx, stream| {
-            stream.create();
-            stream.trim(tx, Keep::Last(0), usize::MAX, false)?;
-            stream.set_head(tx, |head| (head.last_id, head.greatest_deleted) = Default::default())
-        })
-    }
-
-    pub(crate) fn append(
+    fn append(
         &self,
         tx: &mut Tx,
         entries: impl Iterator<Item = (NewId, impl Borrow<T>)>,
@@ -187,12 +178,16 @@ impl<T: Element> Stream<T> {
     }
 
     /// Only to look at it.
-    fn open(&self, tx: &mut Tx) -> Result<RawStream> {
+    pub(crate) fn open(&self, tx: &mut Tx) -> Result<RawStream> {
         let root = self.handle.open(tx, Mode::Read, &[])?;
         RawStream::open(tx, root)
     }
 
-    fn change<R>(&self, tx: &mut Tx, work: impl FnOnce(&mut Tx, &mut RawStream) -> Result<R>) -> Result<R> {
+    pub(crate) fn change<R>(
+        &self,
+        tx: &mut Tx,
+        work: impl FnOnce(&mut Tx, &mut RawStream) -> Result<R>,
+    ) -> Result<R> {
         let root = self.handle.open(tx, Mode::Write, &[])?;
         let (result, root) = RawStream::change(tx, (&self.handle.key, root), work)?;
         root.map_or(Ok(()), |root| self.handle.save(tx, &root)).map(|()| result)

@@ -129,9 +129,21 @@ impl PrefixSnapshot {
     /// As `next`, from about `count` entries.
     #[doc(hidden)]
     pub fn next_page(&mut self, count: usize) -> Option<Result<Vec<Change>>> {
+        self.next_page_showing(count, |_| {})
+    }
+
+    /// The same. `show` sees each entry as it is stored, whatever its key.
+    pub(crate) fn next_page_showing(
+        &mut self,
+        count: usize,
+        show: impl FnMut(&Entry),
+    ) -> Option<Result<Vec<Change>>> {
         let mut changes = Vec::new();
         match self.snapshot.next_page(count) {
-            Some(Ok(entries)) => entries.into_iter().for_each(|entry| self.take(entry, &mut changes)),
+            Some(Ok(entries)) => {
+                entries.iter().for_each(show);
+                entries.into_iter().for_each(|entry| self.take(entry, &mut changes))
+            }
             Some(Err(error)) => {
                 // Their parts have not all come.
                 self.roots.clear();

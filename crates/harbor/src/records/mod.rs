@@ -6,16 +6,19 @@ mod export;
 mod import;
 mod line;
 mod loading;
+mod sequences;
 mod shared_types;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub use crate::encoding::json::{check_integers, shows, to_text};
 pub use crate::encoding::value_type::{Presence, RecordField, TableTypes, Trust, ValueType};
 pub use ciborium::Value;
-pub use export::Export;
-pub use import::{Import, Unfit};
+pub use export::{Export, Scope};
+pub use import::{Import, Unfit, users_key};
 pub use line::{Definition, FileLine, Json};
-pub use loading::{Load, Pass};
+pub use loading::{ComparedLoad, Existing, Findings, Load};
 pub use shared_types::{SHARED_TYPES, SharedTypes};
 pub use table::{JsonQuery, JsonTable, key_of};
 

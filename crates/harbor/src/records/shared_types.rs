@@ -4,9 +4,12 @@ use super::item_of;
 use crate::api::Harbor;
 use crate::body::Object;
 use crate::collections::{Element, Item};
+use crate::encoding::envelope::Kind;
+use crate::encoding::keys::Key;
 use crate::encoding::value_type::{Trust, ValueType};
 use crate::encoding::{json, typed};
-use crate::error::Result;
+use crate::error::{Error, Result};
+use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -14,7 +17,7 @@ use std::collections::BTreeMap;
 pub const SHARED_TYPES: &str = "harbor:types";
 
 /// By prefix.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct SharedTypes(BTreeMap<String, ValueType>);
 
@@ -50,9 +53,17 @@ impl SharedTypes {
             .unwrap_or_default())
     }
 
+    /// A string under that key shares nothing.
+    pub(super) fn of_item(item: &Item) -> Result<SharedTypes, String> {
+        SharedTypes::parse(Some(&item.bytes[..]).filter(|_| item.kind == Kind::Typed))
+    }
+
     pub fn read(harbor: &Harbor) -> Result<SharedTypes> {
-        let shared = Object::new(SHARED_TYPES);
-        Ok(harbor.transaction().reads([&shared]).run(move |tx| tx.get(&shared))?.unwrap_or_default())
+        harbor.transaction().reads([SHARED_TYPES]).run(|tx| {
+            let stored = tx.live(Key::plain(SHARED_TYPES), Mode::Read)?;
+            let item = stored.map(|(envelope, bytes)| Item { kind: envelope.kind, bytes: bytes.to_vec() });
+            item.map_or(Ok(SharedTypes::default()), |item| SharedTypes::of_item(&item).map_err(Error::abort))
+        })
     }
 
     /// The type of this key, if one is shared.

@@ -5,6 +5,7 @@
 
 mod groups;
 mod id;
+mod importing;
 pub(super) mod keys;
 mod mending;
 mod pending;

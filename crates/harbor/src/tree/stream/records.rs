@@ -6,6 +6,8 @@
 //! Invariants: a record is in the root or in the tree, never in both. Every entry in the root comes after all in the tree.
 //! Whoever writes a part writes the root too, whose counts are then [those of the tree](OlderRecords::count).
 
+mod insertion;
+
 use super::id::StreamId;
 use super::keys::{self, ENTRY, PENDING};
 use super::staying::{Staying, steps};

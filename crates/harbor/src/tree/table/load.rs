@@ -6,16 +6,17 @@
 //! Invariant: while an index is so, each row was added by a batch of its loader, and has not changed since. So the loader's
 //! entries are right, with no row read again. Any other write ends that, and leaves the index to an ordinary backfill.
 
-use super::write::Edits;
+use super::write::{Edits, duplicate};
 use super::{RawTable, RowsWritten, settle_entries};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::tree::batch::Changes;
 use crate::tree::parts::Parts;
-use crate::tree::schema::{Index, IndexEntry, IndexState, Schema, StoredIndex};
+use crate::tree::schema::{IndexEntry, IndexState, Schema, StoredIndex, key_in};
 use harbor_core::client::Mode;
+use serde::{Deserialize, Serialize};
 
 /// Which step of which load is next. A table that was restored or put back does not have it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LoadStep {
     table: Option<u64>,
     serial: u64,
@@ -28,12 +29,36 @@ impl LoadStep {
 }
 
 impl RawTable<'_> {
+    /// As the handle declares it, unless it exists.
+    pub fn make(&mut self, parts: &mut dyn Parts) -> Result<()> {
+        if self.exists() {
+            return Ok(());
+        }
+        let schema = self.first_schema(parts)?;
+        self.found(parts, schema)
+    }
+
+    /// For each value of a unique index that one of these rows wants, and another row has: the keys of the two.
+    pub fn rivals(&self, parts: &mut dyn Parts, rows: &Changes) -> Result<Vec<([Vec<u8>; 2], Error)>> {
+        let mut found = Vec::new();
+        for index in self.schema.kept().filter(|it| it.index.is_unique) {
+            let entries =
+                rows.iter().filter_map(|(key, row)| self.schema.entry(index, key, row.as_ref()?).ok());
+            let (entries, values): (Vec<_>, Vec<_>) = entries.unzip();
+            let held = self.tree.get_all(parts, &entries, Mode::Read)?;
+            for ((entry, value), held) in entries.iter().zip(&values).zip(held) {
+                let Some(held) = held.filter(|held| **held != value[..]) else { continue };
+                let keys =
+                    [&value[..], &held].map(|value| key_in((entry, value)).unwrap_or_default().to_vec());
+                found.push((keys, duplicate(index, entry, [&held, value])));
+            }
+        }
+        Ok(found)
+    }
+
     /// Makes the table if need be. `None` unless it is empty, and has an index that can be put off.
     pub fn begin_load(&mut self, parts: &mut dyn Parts) -> Result<Option<LoadStep>> {
-        if !self.exists() {
-            let schema = self.first_schema(parts)?;
-            self.found(parts, schema)?;
-        }
+        self.make(parts)?;
         // A unique one must refuse a row at once.
         let can_wait = |it: &StoredIndex| it.state == IndexState::Ready && !it.index.is_unique;
         let is_idle = self.schema.kept().all(|it| it.state == IndexState::Ready);
@@ -91,13 +116,16 @@ impl RawTable<'_> {
         self.go_to(step.next()).map(|()| true)
     }
 
-    /// With the step after its last entries, the indexes are ready. Returns those that a backfill must finish instead.
-    pub fn end_load(&mut self, step: Option<LoadStep>) -> Result<Vec<Index>> {
+    /// With the step after its last entries, the indexes are ready. Returns false if a backfill must finish some.
+    pub fn end_load(&mut self, step: Option<LoadStep>) -> Result<bool> {
         if step.is_some_and(|step| self.is_at(step)) {
             self.change_indexes(is_loading, |it| it.state = IndexState::Ready)?;
         }
-        let unbuilt = self.schema.kept().filter(|it| it.state != IndexState::Ready && !it.index.is_unique);
-        Ok(unbuilt.map(|it| it.index.clone()).collect())
+        Ok(self.left_by_loads().next().is_none())
+    }
+
+    pub(super) fn left_by_loads(&self) -> impl Iterator<Item = &StoredIndex> {
+        self.schema.kept().filter(|it| it.state != IndexState::Ready && !it.index.is_unique)
     }
 
     /// For whoever else writes, or builds an index.

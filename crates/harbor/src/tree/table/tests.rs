@@ -441,7 +441,7 @@ fn load_among_others(seed: u64, planted: Option<Bug>) -> bool {
         step = step.filter(is_in_step).map(LoadStep::next);
         meddle(&mut world, &mut model, &mut rng);
     }
-    let was_put_off = world.run(0, |table, _| table.end_load(step)).unwrap().is_empty() && step.is_some();
+    let was_put_off = world.run(0, |table, _| table.end_load(step)).unwrap() && step.is_some();
     while let Some(begun) = world.run(0, |table, parts| table.begin_backfill(parts)).unwrap() {
         let page = world.run(0, |table, parts| table.next_page(parts, &begun, usize::MAX)).unwrap().unwrap();
         world

@@ -40,10 +40,8 @@ impl Backfill {
 impl RawTable<'_> {
     /// Makes the table if need be, stores the declared types, and lists the first declared index that it lacks. `None` if all are ready.
     pub fn begin_backfill(&mut self, parts: &mut dyn Parts) -> Result<Option<Backfill>> {
-        let first = self.first_schema(parts)?;
-        if !self.exists() {
-            self.found(parts, first)?;
-        }
+        self.first_schema(parts)?;
+        self.make(parts)?;
         self.take_declared_types()?;
         self.interrupt_load()?;
         for index in &self.declared.indexes {
@@ -56,14 +54,16 @@ impl RawTable<'_> {
             }
             let stored = self.index(&index.name)?;
             if stored.state == IndexState::Building {
-                return Ok(Some(Backfill {
-                    index: self.identity(stored),
-                    page: Vec::new(),
-                    is_last_page: false,
-                }));
+                return Ok(Some(self.backfill_of(stored)));
             }
         }
         Ok(None)
+    }
+
+    /// The first index that a load may have left unfinished.
+    pub fn resume_backfill(&mut self) -> Result<Option<Backfill>> {
+        self.interrupt_load()?;
+        Ok(self.left_by_loads().next().map(|stored| self.backfill_of(stored)))
     }
 
     /// Goes on to at most so many further rows. It only reads. `None` if that index is no longer being built.
@@ -138,6 +138,10 @@ impl RawTable<'_> {
         let found =
             Spans::new([[]].into_iter(), bounds, Direction::Forward, limit).read(&self.tree.0, parts)?;
         Ok(found.iter().map(|(entry, _)| entry.to_vec()).collect())
+    }
+
+    fn backfill_of(&self, stored: &StoredIndex) -> Backfill {
+        Backfill { index: self.identity(stored), page: Vec::new(), is_last_page: false }
     }
 
     fn identity(&self, stored: &StoredIndex) -> IndexId {

@@ -212,7 +212,7 @@ pub(super) fn check_key(key: &[u8]) -> Result<(), String> {
     if fits { Ok(()) } else { Err(format!("a row's key cannot have over {MAX_INDEXED_BYTES} bytes")) }
 }
 
-fn duplicate(stored: &StoredIndex, entry: &[u8], values: [&[u8]; 2]) -> Error {
+pub(super) fn duplicate(stored: &StoredIndex, entry: &[u8], values: [&[u8]; 2]) -> Error {
     let rows = values.map(|value| shown(key_in((entry, value)).unwrap_or_default())).join(" and ");
     Error::Duplicate { index: stored.index.name.clone(), rows }
 }
