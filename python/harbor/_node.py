@@ -5,6 +5,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import Any, TypeVar, overload
@@ -252,11 +253,23 @@ class Harbor:
         Each batch is atomic, and the load is not. If it fails, some rows stay, and it can be run again. It is quickest
         with keys that rise. If the table is empty and the rows are over 10,000, its indexes that are not unique are
         filled last, which is several times quicker. They answer no query until then, or if this process dies, until the
-        next `build_indexes` or load.
+        next `build_indexes` or load. After Ctrl-C they are filled in the background.
         """
         pairs = iter(as_pairs(rows))
         batches = iter(lambda: table._encode_all(islice(pairs, _native.LOAD_BATCH)), [])
-        return self._node.load(table._handle, batches)
+        load = self._node.begin_load(table._handle)
+        try:
+            for batch in batches:
+                if not self._node.add_to_load(load, table._handle, batch):
+                    break
+            return self._node.end_load(load)
+        except Exception:
+            # The rows before a bad one stay, and get their indexes.
+            with suppress(Exception):
+                self._node.end_load(load)
+            raise
+        finally:
+            load.leave()
 
     def share_type(self, prefix: str, type: object) -> None:
         """Says that the keys with this prefix hold this type, so that Redis clients and `harbor import` may write them

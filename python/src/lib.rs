@@ -33,7 +33,7 @@ mod native {
     #[pymodule_export]
     use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]
-    use crate::node::{Node, Walk, log_to_stderr};
+    use crate::node::{Load, Node, Walk, log_to_stderr};
     #[pymodule_export]
     use crate::stored::{Stored, may_have_stored};
     #[pymodule_export]

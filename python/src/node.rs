@@ -86,26 +86,34 @@ impl Node {
         self.on_thread(py, "harbor-index", move |harbor| harbor.drop_index(&table, &index))
     }
 
-    /// Each batch is a list of encoded pairs. After Ctrl-C, those that it has been given are still stored.
-    fn load(&self, py: Python, table: &TableHandle, batches: &Bound<PyAny>) -> PyResult<usize> {
+    /// Python's own loop feeds it, so that no frame of Rust lies below the user's generator as the interpreter exits.
+    fn begin_load(&self, py: Python, table: &TableHandle) -> PyResult<Load> {
         if is_in_body() {
             return Err(to_exception(py, Error::Nested));
         }
-        let (harbor, table) = (self.0.get()?, &table.0);
-        let load = blocking(py, || BackgroundLoad::start(harbor, table))?;
-        let add_all = || {
-            for batch in batches.try_iter()? {
-                let rows = pairs(&batch?)?;
-                if !blocking(py, || load.add(table, rows))? {
-                    break;
-                }
-                py.check_signals()?;
-            }
-            PyResult::Ok(())
-        };
-        let given = add_all();
-        let added = self.on_thread(py, "harbor-load", |_| load.end());
-        given.and(added)
+        let harbor = self.0.get()?;
+        let load = blocking(py, || BackgroundLoad::start(harbor, &table.0))?;
+        Ok(Load(ParentOnly::new(Mutex::new(Some(load)))))
+    }
+
+    /// The batch is a list of encoded pairs. Returns false if an earlier one has failed.
+    fn add_to_load(
+        &self,
+        py: Python,
+        load: &Load,
+        table: &TableHandle,
+        batch: &Bound<PyAny>,
+    ) -> PyResult<bool> {
+        let (rows, table, taken) = (pairs(batch)?, table.0.clone(), load.take()?);
+        let (added, taken) =
+            self.on_thread(py, "harbor-load", move |_| Ok((taken.add(&table, rows), taken)))?;
+        *load.0.get()?.lock() = Some(taken);
+        added.map_err(|error| to_exception(py, error))
+    }
+
+    fn end_load(&self, py: Python, load: &Load) -> PyResult<usize> {
+        let taken = load.take()?;
+        self.on_thread(py, "harbor-load", |_| taken.end())
     }
 
     fn share_type(&self, py: Python, prefix: String, of: &Bound<PyAny>) -> PyResult<()> {
@@ -205,6 +213,23 @@ impl Node {
                 Err(RecvTimeoutError::Disconnected) => return Err(to_exception(py, Failure::Unknown.into())),
             }
         }
+    }
+}
+
+#[pyclass(frozen, module = "harbor._native")]
+pub struct Load(ParentOnly<Mutex<Option<BackgroundLoad>>>);
+
+#[pymethods]
+impl Load {
+    /// Nobody waits for it. It stores the batches that it has been given, and fills the indexes, if its node runs so long.
+    fn leave(&self) {
+        _ = self.take();
+    }
+}
+
+impl Load {
+    fn take(&self) -> PyResult<BackgroundLoad> {
+        self.0.get()?.lock().take().ok_or_else(|| UsageError::new_err("this load has ended"))
     }
 }
 
