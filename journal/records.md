@@ -56,7 +56,20 @@ In each language a test puts a few dozen awkward values in each place of a row t
 | One transaction for all | | No. It would need a table that is built aside and then renamed, which the feed cannot describe |
 | Redis's hashes and sets | | Left out. Their layout belongs to the Redis layer, which a guest does not have |
 
-A CSV file's delimiter was first the one that gave the widest header. Values with bars in them then made a row of data pass for the header, in silence. Now the earliest header wins, if any other row is as wide.
+[Loads](loads.md) says how the batches are written.
 
-We imported one small file in 77 forms of CSV and 55 of JSON lines, as people and spreadsheets save them. Into a table with a type, each gave the same rows, or was refused with its line or column named.
-With no type, numbers with a decimal comma or an exponent became text ([2430](bugs/2430-import-keeps-doubtful-numbers-as-text.md)). A column with `1,250.5`, `(3)` or `n/a` is still text, which the import prints, and a row of totals is a row.
+### Stored bytes
+They were first trusted wherever they went ([3078](bugs/3078-an-import-skips-its-checks-of-types.md)). But to check them all would refuse a table's own older rows. So they pass unchecked only into a place of the type that they came from. A CSV file has no definition to show that, so a line that does not fit its own type carries a digest of it.
+
+### CSV
+The delimiter was first the one that gave the widest header. Values with bars in them then made a row of data pass for the header, in silence. Next the earliest header won, and titles passed for it ([3076](bugs/3076-a-title-is-taken-for-the-header.md)). Shape alone cannot tell. Now the names of the key and the fields do, and without those a doubt is an error.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| `7.10`, with no type | A number; a refusal; text | **Text.** A number loses a digit for good. A refusal would stop each list of prices, with no cure but a program. `2,50` is still a number |
+| `01/02/2030` | Refuse; a flag; go by the file | **The file's other dates,** if all that show an order show the same. Most files of Excel have one |
+| `1.250` | By the delimiter; by the other numbers | **Both.** It is never read as a thousand, and is a decimal only where nothing suggests decimal commas |
+| A table's export, in a cluster that lacks its type | The types in a heading, or in one row; `$exact` | **`$exact`,** for each row that would be misread. It needs no new form, and outlasts sorting and deleting rows. It costs a long last cell in each row with a text of digits, or a `None` for a text |
+
+We imported one small file in 82 forms of CSV and 59 of JSON lines, as people and spreadsheets save them. Into a table with a type, each gave the same rows, or was refused with its line or column named.
+With no type, five forms of CSV were stored as they were written, and so differed: a date as a serial number, full-width digits, a currency sign, other headings, and a further column. Nothing in such a file tells those from data.
