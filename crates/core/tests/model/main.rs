@@ -424,6 +424,7 @@ const STORES: Stores = Stores {
     dismisses: true,
     heeds_bookmark: true,
     closes_before_reporting: true,
+    witnesses: None,
 };
 
 fn keeps_stored_write(stores: Stores) {
@@ -447,6 +448,11 @@ fn a_write_survives_a_second_keeper_and_the_loss_of_a_minoritys_store() {
 }
 
 #[test]
+fn bug_3040_a_late_mark_and_a_directory_that_is_put_back_prove_no_branch() {
+    keeps_stored_write(STORES.with_witnesses(true, true));
+}
+
+#[test]
 #[ignore = "takes minutes, and gigabytes"]
 fn a_write_to_a_store_survives_further() {
     keeps_stored_write(Stores { views: 3, ..STORES });
@@ -465,6 +471,8 @@ fn each_rule_of_stores_is_needed() {
         (KEPT_WRITE_SURVIVES, Stores { dismisses: false, sharers: 1, tenures: 2, ..STORES }),
         (EMPTIED_LISTS_NOTHING, Stores { heeds_bookmark: false, ..STORES }),
         (NO_FALSE_BRANCH, Stores { closes_before_reporting: false, ..STORES }),
+        (NO_FALSE_BRANCH, STORES.with_witnesses(false, true)),
+        (NO_FALSE_BRANCH, STORES.with_witnesses(true, false)),
     ] {
         let checker = stores.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
         let path = checker.spawn_bfs().join().discovery(property);

@@ -33,6 +33,16 @@ pub struct Stores {
     pub heeds_bookmark: bool,
     /// Otherwise it reports one step earlier.
     pub closes_before_reporting: bool,
+    /// With this, directories are also put back after the last recovery, and the marks of all are judged as by a cold start.
+    pub witnesses: Option<Witnesses>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Witnesses {
+    /// A process that finds the store sealed as it starts adds nothing to its directory's marks.
+    pub heed_seals: bool,
+    /// The seal, or a later view's mark, outlasts a power cut.
+    pub seals_last: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,6 +103,9 @@ struct Member {
     /// The tenures for which the hub counts it, and those of which its bookmark has come to take in the write.
     has_joined: [bool; 2],
     has_read: [bool; 2],
+    /// Whether its directory's marks name the write, and whether this process has found a seal as it started.
+    is_witness: bool,
+    started_sealed: bool,
     own: Views,
     counted: Views,
 }
@@ -167,16 +180,16 @@ impl Model for Stores {
                 steps.extend((0..=state.current).map(|tenure| Step::Count(id, tenure)));
                 steps.extend([Step::Follow(id), Step::GoOnSealing(id)]);
             }
+            let had_joined = member.bookmarks[0] != Bookmark::None;
+            if spare > 0 && had_joined && (!is_over || self.witnesses.is_some()) {
+                steps.push(Step::PutDirectoryBack(id));
+            }
             if is_over {
                 continue;
             }
             let has_fragment = state.keeps[usize::from(member.view)] == Some(true);
             steps.extend((has_fragment && self.has_sealed(member)).then_some(Step::WriteOwn(id)));
-            if spare > 0 {
-                steps.push(Step::EmptyDirectory(id));
-                let had_joined = member.bookmarks[0] != Bookmark::None;
-                steps.extend(had_joined.then_some(Step::PutDirectoryBack(id)));
-            }
+            steps.extend((spare > 0).then_some(Step::EmptyDirectory(id)));
             // A recovery point trims all that is older than its view.
             // A pack counts as sent to all of the roster, even to one that the hub does not count.
             let sent = member.counted | if member.lists(0) || member.lists(1) { FIRST } else { 0 };
@@ -184,7 +197,7 @@ impl Model for Stores {
             steps.extend((lacks == 0).then_some(Step::CatchUp(id)));
         }
         if is_over {
-            return;
+            return steps.extend(self.witnesses.map(|_| Step::CutPower));
         }
         let sound_sharers = state.members.iter().filter(|it| it.is_sharer && !it.is_harmed).count();
         steps.extend((sound_sharers <= spare && !state.store_was_harmed).then_some(Step::HarmStore));
@@ -260,7 +273,7 @@ impl Model for Stores {
                     (tenure.record[0], tenure.mark[0], tenure.steps) =
                         (tenure.record[1], tenure.mark[1], DONE);
                 }
-                next.is_sealed = false;
+                next.is_sealed &= self.witnesses.is_some_and(|it| it.seals_last);
                 (0..self.members).for_each(|id| next.restart(id));
             }
             Step::NewView => next.newest += 1,
@@ -272,6 +285,7 @@ impl Model for Stores {
             }
             Step::GoLive => next.live |= 1 << state.newest,
         }
+        self.judge_witnesses(state, &mut next);
         next.forget_what_cannot_matter();
         next.members.sort_unstable();
         (next != *state).then_some(next)
@@ -283,8 +297,10 @@ impl Model for Stores {
                 !stores.is_durable(state, 1) || state.keeps[usize::from(state.last_live())] == Some(true)
             }),
             Property::always(NO_FALSE_BRANCH, |stores: &Stores, state: &State| {
-                let shows =
-                    |it: &&Member| it.own & FIRST != 0 || it.bookmarks.contains(&Bookmark::Closed(true));
+                let shows = |it: &&Member| match stores.witnesses {
+                    Some(_) => it.own & FIRST != 0 || it.is_witness,
+                    None => it.own & FIRST != 0 || it.bookmarks.contains(&Bookmark::Closed(true)),
+                };
                 state.keeps[usize::from(state.last_live())] == Some(true)
                     || state.members.iter().filter(shows).count() < write_quorum(stores.members, stores.k)
             }),
@@ -308,6 +324,10 @@ impl Model for Stores {
 }
 
 impl Stores {
+    pub fn with_witnesses(self, heed_seals: bool, seals_last: bool) -> Stores {
+        Stores { witnesses: Some(Witnesses { heed_seals, seals_last }), ..self }
+    }
+
     fn keep(&self, tenure: &mut Tenure, is_sealed: bool) {
         match self.order[usize::from(tenure.steps)] {
             KeeperStep::Record => tenure.record[0] = true,
@@ -319,6 +339,16 @@ impl Stores {
         }
         tenure.steps += 1;
         tenure.is_confirmed = tenure.steps == DONE;
+    }
+
+    fn judge_witnesses(&self, state: &State, next: &mut State) {
+        for (was, member) in state.members.iter().zip(&mut next.members) {
+            let is_doubtful = member.started_sealed && self.witnesses.is_some_and(|it| it.heed_seals);
+            let is_new = (0..2).any(|tenure| member.lists(tenure) && !was.lists(tenure));
+            member.is_witness |= is_new && !is_doubtful && self.witnesses.is_some();
+            // It saves many states.
+            member.started_sealed = is_doubtful && member.bookmarks.contains(&Bookmark::Open);
+        }
     }
 
     /// It reads the store once more, and closes its bookmark of the tenure before. The write is dealt as a keeper begins.
@@ -390,13 +420,13 @@ impl State {
 
     /// The hub may go on counting the earlier process.
     fn restart(&mut self, id: usize) {
-        self.members[id].seal_steps = 0;
+        (self.members[id].seal_steps, self.members[id].started_sealed) = (0, self.is_sealed);
     }
 
     fn harm_directory(&mut self, id: usize, first_bookmark: Bookmark) {
         let member = &mut self.members[id];
         (member.bookmarks, member.own, member.is_harmed) = ([first_bookmark, Bookmark::None], 0, true);
-        (member.has_joined, member.has_read) = ([false; 2], [false; 2]);
+        (member.has_joined, member.has_read, member.is_witness) = ([false; 2], [false; 2], false);
         self.restart(id);
     }
 
