@@ -117,7 +117,6 @@ A token's stamp is taken as its run ends. So a pause of its node between that an
 
 ## Leads from the last testers
 None of these has a test, and only the last was reproduced.
-- Once, `status` called a node up 0.2 s after its SIGTERM, while it already refused clients. By reading, such a node also counts toward what the cluster can lose.
 - By reading, a `remove` from 5 nodes to 3 takes effect a moment before the command says so. The loss of two of those three then stops the cluster, though they are a minority of the five.
 - Once, after a power cut during an `add` in a cluster of two releases, `write-off` gave its order to a joiner of the old release until its minute was over. The same command worked on a copy of those disks. `choose_coordinator` does not choose again.
 - A forced start from one disk of three lost the last write before a restart of the hub, and kept newer ones. So does 86b2857. `--accept-data-loss` allows that; the cause was not traced.

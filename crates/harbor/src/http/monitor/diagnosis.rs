@@ -263,6 +263,10 @@ fn explain_absence(
                 false => "Look at the disk. The node comes back by itself if that does.",
             },
         ),
+        _ if report.is_some_and(|report| report.status.views.retiring) => (
+            "Stopping".into(),
+            "Start it again once it has ended. Until it is up, avoid stopping another node.",
+        ),
         (State::CatchingUp, ..) if report.is_some_and(|report| report.status.log.loading) => (
             "Still reading the log after a start".into(),
             "This ends by itself, unless the disk hangs. Until it does, avoid stopping another node.",

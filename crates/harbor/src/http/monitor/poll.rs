@@ -276,7 +276,7 @@ impl State {
     /// `heard`: whether the leader hears from the node, if there is a leader to ask.
     fn of(status: &crate::internal::Status, heard: Option<bool>, too_few_to_serve: bool) -> State {
         let counts = status.counts();
-        if status.views.disk_hangs {
+        if status.views.disk_hangs || status.views.retiring {
             State::Down
         } else if counts && too_few_to_serve {
             State::Up

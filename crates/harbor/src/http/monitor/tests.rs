@@ -115,6 +115,14 @@ fn clusters(size: usize, kinds: &[Node]) -> Vec<Vec<Node>> {
 }
 
 #[test]
+fn bug_4021_a_node_that_is_stopping_counts_as_down() {
+    let diagnosis =
+        diagnose_after(&[Sound; 3], true, |status| status.views.retiring = status.id == NodeId(2));
+    assert_eq!(diagnosis.can_lose, 0);
+    assert!(diagnosis.to_string().contains("Stopping: node 2"), "{diagnosis}");
+}
+
+#[test]
 fn a_disk_is_given_up_only_if_the_others_hold_every_write() {
     for nodes in (1..=8).flat_map(|size| clusters(size, &NODES)) {
         let is_minority = |kinds: &[Node]| 2 * ids(&nodes, kinds).len() < nodes.len();
