@@ -12,6 +12,8 @@ A copy of a disk that is started elsewhere has a cold start of its own, which ra
 | One disk has marked a view later than the history's last | A cold start takes over all that was committed |
 | A write quorum has marked an epoch that the history did not carry over | That epoch was durable. The marks store the quorum, since a history forgets it |
 
+A member that starts on a sealed store [is no witness](belief.md#who-is-a-witness) of the packs that it finds there.
+
 ## Options
 | Option | Verdict |
 |---|---|

@@ -28,6 +28,7 @@ But every promise speaks of a member's own directory. That may be emptied, damag
 | A quorum has [a majority](steady-hubs.md#who-must-be-heard) that their hubs have heard since the epoch was whole | Hubs that are cut off go on acknowledging for everybody |
 
 A store that is missing, or older than a bookmark says, makes its member count as damaged. That is not stored: when the store is back, so is the member.
+A running member [compares](belief.md) its index with what a start would find.
 A keeper frees packs without asking the members, so a slice that cannot be read is only a suspect, until another look shows that the log still needs it.
 
 A member keeps its own segments. It writes there what a recovery sends it, and whenever its store has no keeper, so a cluster moves into stores and out of them one node at a time.

@@ -58,6 +58,7 @@ macro_rules! caught {
             | Bug::TrustOldNewsOfRoom | Bug::AcknowledgeBeforeRecoveryPoint | Bug::TakeAnyEndForClean
             | Bug::CountUnheardSharer | Bug::CountWithoutBookmark | Bug::LeaveStoreUnsealed | Bug::ReportBeforeFollowing
             | Bug::LeaveBookmarksOpen | Bug::ListBeforeBookmark | Bug::BookmarkBeforeOwnWrites | Bug::TrustAnyStore
+            | Bug::TrustIndex | Bug::TrustFallenMark | Bug::TrustLaterSegment | Bug::WitnessAfterSeal | Bug::ForgetWatermark
             | Bug::TrustOldBookmark | Bug::MarkBeforeSync | Bug::LookForSealFirst
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::NeverYield | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound

@@ -25,6 +25,7 @@ const STORED: [(&str, &[&str]); 3] = [
             "RaftLog29",
             "RaftLog30",
             "StoreMark",
+            "Watermark",
         ],
     ),
     (

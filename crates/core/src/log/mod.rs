@@ -47,7 +47,7 @@ pub(crate) use space::Room;
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
-use crate::types::inspect::{Holdings, LogStatus};
+use crate::types::inspect::{DiskAtRest, Holdings, LogStatus};
 use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
@@ -312,6 +312,9 @@ impl Log {
         }
         if let Some(epochs) = writer.as_ref().and_then(|writer| writer.epochs()) {
             wake = wake.min(scans.tick(cx, view, &self.replicas, epochs));
+            if *live {
+                self.server.note_durable_as_hub(cx, view, epochs.durable);
+            }
         }
         wake
     }
@@ -441,8 +444,8 @@ impl Log {
         self.server.store().is_following()
     }
 
-    pub fn holdings(&self) -> Holdings {
-        self.server.holdings()
+    pub fn holdings(&self, cx: &Context, afresh: Option<DiskAtRest>) -> Holdings {
+        self.server.store().holdings(cx, self.server.recovery_point(), afresh)
     }
 
     /// On a hub: the tables that it is home to.

@@ -4,7 +4,7 @@ use super::Node;
 use crate::client_side::Client;
 use crate::hub::Hub;
 use crate::log::salvage::SavedTables;
-use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status, ViewStatus};
+use crate::types::inspect::{Counters, DiskAtRest, Holdings, HotObject, Sighting, Status, ViewStatus};
 use crate::types::membership::Member;
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -143,7 +143,12 @@ impl Node {
 
     /// It walks every epoch. In a store, it knows only what it has followed.
     pub fn holdings(&self) -> Holdings {
-        self.log.holdings()
+        self.log.holdings(&self.client.cx, None)
+    }
+
+    /// The same by what a new process would find intact on that disk. It reads the whole log.
+    pub fn holdings_after_start(&self, disk: DiskAtRest) -> Holdings {
+        self.log.holdings(&self.client.cx, Some(disk))
     }
 
     /// A copy of this node's table of a shard in its view, and the first epoch that is not in it.

@@ -7,7 +7,7 @@
 use super::{NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Offsets and lengths in a [`File::Segment`], and of writes to a store, are multiples of this, so that a driver can bypass the page
@@ -75,8 +75,8 @@ pub enum Op {
     },
     Remove,
     /// For a segment of the store. It writes these parts end to end, and syncs them. Only then it writes the tenure's marks,
-    /// and syncs those. Last it looks for a seal. Returns [`YES`] if the tenure's view has none, and both files have their
-    /// names. With no parts it makes the file of marks.
+    /// and syncs those. Last it looks for a seal. Returns [`YES`] if the tenure's view has none, both files have their
+    /// names, and nobody else has written the marks. With no parts it makes the file of marks.
     Keep {
         offset: u64,
         parts: Vec<SharedBytes>,
@@ -114,6 +114,8 @@ pub struct StoreContents {
     pub sealed_before: ViewId,
     /// Each tenure's, whole.
     pub marks: Vec<(Tenure, ByteBuf)>,
+    /// For each of those files, a number that a copy in its place would not have.
+    pub originals: BTreeMap<Tenure, u128>,
     pub segments: Vec<(Tenure, u32)>,
 }
 

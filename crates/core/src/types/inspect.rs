@@ -143,6 +143,14 @@ impl HotObject {
     }
 }
 
+/// A member's files and its store, which nothing changes meanwhile.
+pub struct DiskAtRest<'a> {
+    /// With their lengths.
+    pub files: Vec<(crate::disk::File, u64)>,
+    /// It gets no operation that would change them.
+    pub read: &'a dyn Fn(crate::disk::File, crate::disk::Op) -> Vec<u8>,
+}
+
 /// What one member has of the log.
 #[derive(Clone, Debug, Default)]
 pub struct Holdings {

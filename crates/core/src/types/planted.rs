@@ -22,6 +22,16 @@ pub enum Bug {
     TrustAnyStore,
     /// A member that is put back lists what the store has gained since.
     TrustOldBookmark,
+    /// A running member never compares its index with what a start would find in its store.
+    TrustIndex,
+    /// A running member overlooks a mark that has gone back.
+    TrustFallenMark,
+    /// Of two copies of a batch, a start takes the one whose segment was opened later.
+    TrustLaterSegment,
+    /// What a start finds in a sealed store counts toward the proof of another branch.
+    WitnessAfterSeal,
+    /// No hub's directory notes which epochs are durable.
+    ForgetWatermark,
     /// These two are a driver's.
     MarkBeforeSync,
     LookForSealFirst,

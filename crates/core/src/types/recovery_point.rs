@@ -354,6 +354,15 @@ impl Span {
     pub fn contains(self, epoch: Epoch) -> bool {
         self.first <= epoch && epoch <= self.last
     }
+
+    /// What is left of it. `epochs` rise, and lie within it.
+    pub fn without(self, epochs: impl Iterator<Item = Epoch>) -> impl Iterator<Item = Span> {
+        let mut next = self.first;
+        epochs.chain([self.last.next()]).filter_map(move |epoch| {
+            let first = std::mem::replace(&mut next, epoch.next());
+            (first < epoch).then(|| Span { first, last: before(epoch) })
+        })
+    }
 }
 
 impl Progress {

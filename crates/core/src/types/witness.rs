@@ -20,12 +20,29 @@ pub(crate) struct Witness {
     pub is_unmarked: bool,
     /// In a cold start: the last view that has opened in the Raft log of that disk.
     pub last_view: Option<ViewId>,
+    /// The newest pack that the disk has in its store, whether or not that came before its seal.
+    pub listed: Option<(ViewTag, Epoch)>,
+    pub durable: Watermark,
+}
+
+/// A hub has seen that epoch become durable, in its live view. So a write quorum has marked it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Watermark {
+    pub view: ViewId,
+    pub epoch: Epoch,
 }
 
 impl Witness {
     pub fn extend(&mut self, other: &Witness) {
         self.held.extend(&other.held);
         self.quorums.extend(&other.quorums);
+        self.durable = self.durable.max(other.durable);
+    }
+
+    /// The newest epoch of that view that this member's disk shows.
+    pub fn reached(&self, member: NodeId, tag: ViewTag) -> Epoch {
+        let own = self.held.iter().filter(|&&(of, _)| of == member).map(|&(_, key)| key);
+        own.chain(self.listed).filter(|key| key.0 == tag).map(|key| key.1).max().unwrap_or_default()
     }
 
     /// The members that have stored for a view that this history has passed by.

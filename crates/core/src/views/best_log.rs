@@ -114,6 +114,20 @@ impl Best {
         }
     }
 
+    /// A store that is put back by a few epochs looks sound to its members. A recovery would close their bookmarks, and
+    /// the right store would then be of no use. So the cold start is stopped.
+    fn lacks_durable_epochs(&self, here: &BTreeMap<NodeId, Presence>) -> Option<Trouble> {
+        let span = self.log.state.last_recovery_point()?.history.view_spans.last()?;
+        let durable = here.values().map(|it| it.witness.durable).filter(|it| it.view == span.tag.view);
+        let last = durable.max()?.epoch;
+        let mut reached = Vec::from_iter(here.iter().map(|(&node, it)| it.witness.reached(node, span.tag)));
+        reached.sort_unstable();
+        let first = reached.iter().nth_back(span.k - 1)?.next().max(span.first);
+        // The recovery refuses those too, and can say more.
+        let are_most_damaged = 2 * here.values().filter(|it| it.damaged).count() > here.len();
+        (first <= last && !are_most_damaged).then_some(Trouble::Gap { first, last })
+    }
+
     /// The witness of the disk that has this log. Marks that a hub has made, and older formats, do not store the quorum.
     pub fn completed(&self, mut witness: Witness) -> Witness {
         let state = &self.log.state;
@@ -189,5 +203,6 @@ pub(super) fn objection(
     if founded && best.log.group_number == 0 {
         return Some(Trouble::NoLog);
     }
-    best.too_many_lost(here, written_off).filter(|_| founded).or_else(|| best.lacks_writes(here))
+    let too_many_lost = best.too_many_lost(here, written_off).filter(|_| founded);
+    too_many_lost.or_else(|| best.lacks_writes(here)).or_else(|| best.lacks_durable_epochs(here))
 }

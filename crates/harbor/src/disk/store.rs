@@ -33,6 +33,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 const IDENTITY: &str = "store.toml";
 const SEGMENTS: &str = "segments";
@@ -57,6 +58,8 @@ pub(crate) struct Store {
 struct Writer {
     pages: Aligned,
     marks: Option<(Tenure, Handle)>,
+    /// The date that its last write gave them. An old copy that is poured over the store leaves the files their inodes.
+    marked_at: Option<SystemTime>,
 }
 
 /// The cluster file has been checked only by the paths as they are written. Links may lead anywhere.
@@ -94,9 +97,11 @@ impl Store {
             return Err(io::Error::other("it must be on the same file system as the node's `data_dir`"));
         }
         let folder = fs::File::open(&path)?;
-        let numbers = folder.metadata().map(|it| [it.dev(), it.ino()].map(u64::to_le_bytes))?;
+        // Not its inode: members that run go on with a folder that is made again in its place.
+        let place = mounts.path_in_file_system(&path.canonicalize()?).into_os_string().into_encoded_bytes();
+        let device = folder.metadata()?.dev().to_le_bytes().into();
         Ok(Store {
-            id: SipHasher13::new().hash(&[kernel_name().unwrap_or_default(), numbers.concat()].concat()),
+            id: SipHasher13::new().hash(&[kernel_name().unwrap_or_default(), device, place].concat()),
             path,
             identity,
             syncs: Syncs::of(&folder),
@@ -266,8 +271,13 @@ impl Store {
         let Some((_, marks)) = writer.marks.as_mut().filter(|(of, _)| *of == tenure) else {
             return Ok(false);
         };
+        if !parts.is_empty() && writer.marked_at != Some(date_of(marks)?) {
+            return Ok(false);
+        }
         marks.write_aligned(0, writer.pages.refill([mark].into_iter(), HUGE_PAGE))?;
         self.sync(marks_file, marks)?;
+        // A sync may touch the file too.
+        writer.marked_at = Some(date_of(marks)?);
         writer.pages.release_beyond(2 * HUGE_PAGE);
         let has_name = |file, handle: &Handle| {
             count_system_call();
@@ -330,9 +340,12 @@ impl Store {
         let mut contents = StoreContents { sealed_before, ..StoreContents::default() };
         for file in files_in(&self.path, &[MARKS, SEGMENTS][..1 + usize::from(lists_segments)])? {
             match file {
-                StoreFile::Marks(tenure) => contents
-                    .marks
-                    .push((tenure, self.read(file, &[(0, 2 * ALIGN as u32)], StoreReaders::One)?.into())),
+                StoreFile::Marks(tenure) => {
+                    let marks = self.read(file, &[(0, 2 * ALIGN as u32)], StoreReaders::One)?;
+                    contents.marks.push((tenure, marks.into()));
+                    let found = or_default_if_gone(fs::metadata(self.path_of(file)).map(Some))?;
+                    contents.originals.extend(found.map(|found| (tenure, number_of(&found))));
+                }
                 StoreFile::Segment(tenure, segment) => contents.segments.push((tenure, segment)),
             }
         }
@@ -365,6 +378,17 @@ impl Store {
         }
         Ok(bytes)
     }
+}
+
+/// A new file may get the inode of one that was just removed.
+fn number_of(file: &fs::Metadata) -> u128 {
+    let born = file.created().ok().and_then(|date| date.duration_since(SystemTime::UNIX_EPOCH).ok());
+    born.unwrap_or_default().as_nanos() << 64 | u128::from(file.ino())
+}
+
+fn date_of(handle: &Handle) -> io::Result<SystemTime> {
+    count_system_call();
+    handle.file.metadata()?.modified()
 }
 
 fn problem(store: &Path, why: impl std::fmt::Display) -> Error {

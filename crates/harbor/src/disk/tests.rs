@@ -145,7 +145,7 @@ fn a_keepers_write_counts_until_a_member_seals_its_view_and_that_member_finds_th
     let (_dir, mut member, mut keeper) = neighbours();
     member.survey(5);
     assert!(keeper.keep(1) && keeper.keep(2));
-    let StoreContents { sealed_before, marks, segments } = member.survey(6);
+    let StoreContents { sealed_before, marks, segments, .. } = member.survey(6);
     assert_eq!((sealed_before, segments), (ViewId(6), vec![(TENURE, 0)]));
     assert!(marks == [(TENURE, vec![2; 2 * ALIGN].into())]);
     assert_eq!(member.survey(4).sealed_before, ViewId(6), "a seal is never lowered");
@@ -223,6 +223,46 @@ fn a_write_to_a_store_whose_file_was_deleted_or_replaced_does_not_count() {
         spoil(&keeper.disk.path_of(File::Kept(file)));
         assert!(!keeper.keep(2));
     }
+}
+
+#[test]
+fn bug_3010_a_write_does_not_count_once_an_old_copy_is_poured_over_the_marks() {
+    let (_dir, _, mut keeper) = neighbours();
+    let path = keeper.disk.path_of(File::Kept(StoreFile::Marks(TENURE)));
+    let old = std::fs::read(&path).unwrap();
+    assert!(keeper.keep(1) && keeper.keep(2));
+    let date = || std::fs::metadata(&path).unwrap().modified().unwrap();
+    let marked_at = date();
+    // The kernel's dates may be coarse.
+    while date() == marked_at {
+        std::fs::write(&path, &old).unwrap();
+    }
+    assert!(!keeper.keep(3));
+    assert_eq!(std::fs::read(&path).unwrap(), old);
+}
+
+#[test]
+fn bug_3010_a_copy_of_the_marks_is_told_from_the_original() {
+    let (dir, mut member, mut keeper) = neighbours();
+    let (path, copy) = (keeper.disk.path_of(File::Kept(StoreFile::Marks(TENURE))), dir.path().join("copy"));
+    let original = member.survey(0).originals[&TENURE];
+    assert!(keeper.keep(1));
+    assert_eq!(member.survey(0).originals[&TENURE], original);
+    std::fs::copy(&path, &copy).and_then(|_| std::fs::rename(&copy, &path)).unwrap();
+    assert_ne!(member.survey(0).originals[&TENURE], original);
+}
+
+#[test]
+fn bug_3081_a_store_that_is_made_again_has_the_same_id() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = Config::new(vec![NodeConfig::new(NodeId(0), dir.path().join("data"))]);
+    std::fs::create_dir(&config.nodes[0].data_dir).unwrap();
+    let id = |name| Store::open(&dir.path().join(name), &config, &config.nodes[0]).unwrap().id;
+    let first = id("store");
+    std::fs::rename(dir.path().join("store"), dir.path().join("old")).unwrap();
+    std::os::unix::fs::symlink("store", dir.path().join("link")).unwrap();
+    assert_eq!([id("store"), id("link")], [first; 2]);
+    assert_ne!(id("old"), first);
 }
 
 #[test]

@@ -1,16 +1,20 @@
-//! Which directories draw on the same free space.
+//! Which directories draw on the same free space, and which are one and the same.
 
 use rustix::fs::{AtFlags, CWD, StatVfs, StatxFlags, statvfs, statx};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// Where a directory's space comes from. It is the same from all containers of one kernel.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Volume(String);
 
-/// This thread's, by their numbers.
-pub(crate) struct Mounts(BTreeMap<u64, Mount>);
+/// This thread's.
+pub(crate) struct Mounts {
+    by_number: BTreeMap<u64, Mount>,
+    /// Where each is mounted, and which folder of its file system is there. A later one covers an earlier one.
+    folders: Vec<[PathBuf; 2]>,
+}
 
 enum Mount {
     /// The file system's own numbers. On btrfs a file has others, which are those of its subvolume.
@@ -40,7 +44,23 @@ impl Mounts {
                 _ => (number, Mount::Device(device.into())),
             })
         };
-        Mounts(table.lines().filter_map(parse_line).collect())
+        let unescape = |field: &str| {
+            let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
+            escapes.into_iter().fold(field.to_owned(), |text, (code, plain)| text.replace(code, plain)).into()
+        };
+        let folders = |line: &str| Some([line.split(' ').nth(4)?, line.split(' ').nth(3)?].map(unescape));
+        Mounts {
+            by_number: table.lines().filter_map(parse_line).collect(),
+            folders: table.lines().filter_map(folders).collect(),
+        }
+    }
+
+    /// It is the same from all containers, wherever they have mounted it. `path` has no links.
+    pub fn path_in_file_system(&self, path: &Path) -> PathBuf {
+        let above =
+            self.folders.iter().filter_map(|[point, folder]| Some((folder, path.strip_prefix(point).ok()?)));
+        let found = above.max_by_key(|(_, rest)| std::cmp::Reverse(rest.components().count()));
+        found.map_or(path.into(), |(folder, rest)| folder.components().chain(rest.components()).collect())
     }
 
     pub fn volume_of(&self, directory: &Path) -> io::Result<Volume> {
@@ -48,7 +68,7 @@ impl Mounts {
         // Before Linux 5.8 a file does not name its mount.
         let own = Mount::Device(format!("{}:{}", found.stx_dev_major, found.stx_dev_minor));
         let is_named = found.stx_mask & StatxFlags::MNT_ID.bits() != 0;
-        let mount = self.0.get(&found.stx_mnt_id).filter(|_| is_named).unwrap_or(&own);
+        let mount = self.by_number.get(&found.stx_mnt_id).filter(|_| is_named).unwrap_or(&own);
         Ok(mount.volume(statvfs(directory)?.f_blocks))
     }
 }
@@ -73,6 +93,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_folder_has_one_path_however_it_is_mounted() {
+        let mounts = Mounts::parse(
+            "1 9 8:1 / / rw - ext4 /dev/sda rw\n\
+             2 1 8:1 /srv/rack\\040one /data rw - ext4 /dev/sda rw\n\
+             3 1 8:1 /srv/rack\\040one/store /the\\040store rw - ext4 /dev/sda rw\n",
+        );
+        for path in ["/srv/rack one/store", "/data/store", "/the store"] {
+            assert_eq!(mounts.path_in_file_system(Path::new(path)).as_os_str(), "/srv/rack one/store");
+        }
+    }
+
+    #[test]
     fn subvolumes_and_datasets_share_their_space_and_other_disks_and_quotas_do_not() {
         let mounts = Mounts::parse(
             "1 9 0:35 /one /a rw shared:1 - btrfs /dev/sda rw,subvol=/one\n\
@@ -82,7 +114,7 @@ mod tests {
              5 9 0:43 / /e rw - zfs barrel rw\n\
              6 9 8:16 / /f rw - xfs /dev/sdb rw\n",
         );
-        let volume = |number, blocks| mounts.0[&number].volume(blocks);
+        let volume = |number, blocks| mounts.by_number[&number].volume(blocks);
         assert_eq!(volume(1, 100), volume(2, 100));
         assert_eq!(volume(3, 100), volume(4, 120));
         assert_ne!(volume(3, 100), volume(5, 100));

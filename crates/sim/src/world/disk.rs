@@ -211,9 +211,7 @@ impl Disk {
 
     pub fn apply(&mut self, file: File, op: Op, rng: &mut Rng) -> OpResult {
         let (end, sync) = match op {
-            Op::Read { offset, len } => {
-                return Ok(self.files.0.get(&file).map_or(Vec::new(), |contents| contents.read(offset, len)));
-            }
+            Op::Read { offset, len } => return Ok(self.files.read_at(file, offset, len)),
             Op::Remove => {
                 self.files.0.remove(&file);
                 self.move_gauge();
@@ -289,7 +287,7 @@ impl Disk {
     /// Does what a driver must at a start: syncs whatever the last process left in the cache, and lists it.
     pub fn mount(&mut self) -> Vec<(File, u64)> {
         self.files.0.values_mut().for_each(Contents::sync);
-        self.files.0.iter().map(|(&file, contents)| (file, contents.len())).collect()
+        self.files.lengths()
     }
 
     /// Spoils one written spot: a flipped bit, or a sector of rubbish.
@@ -360,7 +358,15 @@ impl Files {
         self.0.keys().copied().collect()
     }
 
-    pub(super) fn read(&self, file: File) -> Vec<u8> {
+    pub(super) fn lengths(&self) -> Vec<(File, u64)> {
+        self.0.iter().map(|(&file, contents)| (file, contents.len())).collect()
+    }
+
+    pub(super) fn read_at(&self, file: File, offset: u64, len: usize) -> Vec<u8> {
+        self.0.get(&file).map_or(Vec::new(), |contents| contents.read(offset, len))
+    }
+
+    pub fn read(&self, file: File) -> Vec<u8> {
         self.0[&file].read(0, self.0[&file].len() as usize)
     }
 

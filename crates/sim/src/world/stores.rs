@@ -2,7 +2,8 @@
 
 use super::disk::Disk;
 use super::{Body, DiskTrouble, Event, Files, World};
-use harbor_core::disk::{File, Gauge, Op, OpResult, StoreContents, StoreFile, StoreId, YES};
+use harbor_core::disk::{File, Gauge, Op, OpResult, StoreContents, StoreFile, StoreId, Tenure, YES};
+use harbor_core::inspect::{DiskAtRest, Holdings};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, ViewId};
 use std::collections::BTreeMap;
@@ -18,6 +19,10 @@ pub(super) struct Stores(BTreeMap<StoreId, SimStore>);
 struct SimStore {
     disk: Disk,
     sealed_before: ViewId,
+    /// Their files were put back while their keepers ran.
+    replaced: Vec<Tenure>,
+    /// How often all files were replaced by others of the same names.
+    copies: u128,
 }
 
 /// Each is the work of the keeper's own thread, so it stands still with the keeper.
@@ -91,6 +96,27 @@ impl<B: Body> World<B> {
         let store = self.store_mut(id);
         *store = SimStore::default();
         store.disk.replace(files);
+    }
+
+    /// The same behind the back of nodes that may be running.
+    pub fn swap_store(&mut self, id: NodeId, files: Files) {
+        self.pour_over_store(id, files);
+        self.store_mut(id).copies += 1;
+    }
+
+    /// The same, but within the files that are there. Only their keeper can tell that they are not as it left them.
+    pub fn pour_over_store(&mut self, id: NodeId, files: Files) {
+        self.note(id, format_args!("!! its store is put back, with {} bytes", files.bytes()));
+        let kept = |file| if let File::Kept(StoreFile::Marks(tenure)) = file { Some(tenure) } else { None };
+        let tenures = Vec::from_iter(self.save_store(id).list().into_iter().filter_map(kept));
+        self.spoil_store(id).replace(files);
+        self.store_mut(id).replaced.extend(tenures);
+    }
+
+    /// Turns these bytes of a file in that node's store to zeros, behind the back of nodes that may be running.
+    pub fn blank_in_store(&mut self, id: NodeId, file: File, bytes: std::ops::Range<u64>) {
+        self.note(id, format_args!("!! {bytes:?} of {file:?} are blanked"));
+        self.spoil_store(id).overwrite(file, bytes.start, vec![0; (bytes.end - bytes.start) as usize]);
     }
 
     pub fn wipe_store(&mut self, id: NodeId) {
@@ -173,10 +199,12 @@ impl<B: Body> World<B> {
             [Bug::MarkBeforeSync, Bug::LookForSealFirst].map(|bug| self.setup.settings.has_planted(bug));
         let (marks, store) = (File::Kept(StoreFile::Marks(file.tenure())), self.store_mut(id));
         let is_unsealed = store.sealed_before <= file.tenure().view;
+        step.counts &= !store.replaced.contains(&file.tenure());
         match step.taken {
             0 => {
-                step.counts =
-                    store.disk.write_if_there(step.file, offset, data) && (is_unsealed || !looks_first)
+                step.counts = step.counts
+                    && store.disk.write_if_there(step.file, offset, data)
+                    && (is_unsealed || !looks_first)
             }
             1 if step.counts && !fails => {
                 if opens {
@@ -203,16 +231,41 @@ impl<B: Body> World<B> {
             return self.machines[usize::from(id.0)].disk.apply(file, op, &mut self.rng);
         }
         let (trouble, mut rng) = (self.machine(id).disk.trouble, self.rng.fork());
-        let SimStore { disk, sealed_before } = self.store_mut(id);
+        let store = self.store_mut(id);
+        if let Op::Survey { seals_before, .. } = op {
+            store.sealed_before = seals_before.max(store.sealed_before);
+        }
+        if matches!(op, Op::Survey { .. } | Op::ReadStore { .. }) {
+            return Ok(store.read(op));
+        }
+        store.disk.trouble = trouble;
+        store.disk.apply(file, op, &mut rng)
+    }
+
+    /// What a new process would find intact on that member's disk and in its store. It changes nothing.
+    pub fn holdings_after_start(&self, id: NodeId) -> Option<Holdings> {
+        let (files, none) = (self.machine(id).disk.files(), SimStore::default());
+        let store = self.store_of(id).and_then(|store| self.stores.0.get(&store)).unwrap_or(&none);
+        let read = |file, op| match op {
+            Op::Read { offset, len } => files.read_at(file, offset, len),
+            op => store.read(op),
+        };
+        Some(self.node(id)?.holdings_after_start(DiskAtRest { files: files.lengths(), read: &read }))
+    }
+}
+
+impl SimStore {
+    fn read(&self, op: Op) -> Vec<u8> {
+        let files = self.disk.files();
         match op {
-            Op::Survey { seals_before, lists_segments } => {
-                *sealed_before = seals_before.max(*sealed_before);
+            Op::Survey { lists_segments, .. } => {
                 let mut contents =
-                    StoreContents { sealed_before: *sealed_before, ..StoreContents::default() };
-                for file in disk.files().list() {
+                    StoreContents { sealed_before: self.sealed_before, ..StoreContents::default() };
+                for file in files.list() {
                     match file {
                         File::Kept(StoreFile::Marks(of)) => {
-                            contents.marks.push((of, disk.files().read(file).into()))
+                            contents.marks.push((of, files.read(file).into()));
+                            contents.originals.insert(of, self.copies);
                         }
                         File::Kept(StoreFile::Segment(of, segment)) if lists_segments => {
                             contents.segments.push((of, segment))
@@ -220,25 +273,18 @@ impl<B: Body> World<B> {
                         _ => {}
                     }
                 }
-                Ok(contents.encode())
+                contents.encode()
             }
             Op::ReadStore { file, ranges, .. } => {
                 let mut bytes = Vec::new();
                 for (offset, len) in ranges {
                     let end = bytes.len() + len as usize;
-                    bytes.extend(disk.apply(
-                        File::Kept(file),
-                        Op::Read { offset, len: len as usize },
-                        &mut rng,
-                    )?);
+                    bytes.extend(files.read_at(File::Kept(file), offset, len as usize));
                     bytes.resize(end, 0);
                 }
-                Ok(bytes)
+                bytes
             }
-            op => {
-                disk.trouble = trouble;
-                disk.apply(file, op, &mut rng)
-            }
+            op => unreachable!("{op:?} is no read"),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The log and its recovery, story by story.
 
+mod belief;
 mod branches;
 mod by_origin;
 mod bygone_views;

@@ -12,7 +12,7 @@ const SEGMENT_PAGES: u64 = 32;
 const SHIP: i64 = 0x1234_5678_9abc;
 
 /// Every node has joined the one store, and `berth` is 1.
-fn one_store(nodes: usize, seed: u64, planted: Option<Bug>) -> Story {
+pub(super) fn one_store(nodes: usize, seed: u64, planted: Option<Bug>) -> Story {
     in_stores(Setup::new(nodes).seed(seed), planted)
 }
 
@@ -33,7 +33,7 @@ fn in_stores(setup: Setup, planted: Option<Bug>) -> Story {
     story
 }
 
-fn holds_only_without(bugs: &[Bug], story: fn(u64, Option<Bug>)) {
+pub(super) fn holds_only_without(bugs: &[Bug], story: fn(u64, Option<Bug>)) {
     (0..30).for_each(|seed| story(seed, None));
     for &bug in bugs {
         assert!(
@@ -44,7 +44,7 @@ fn holds_only_without(bugs: &[Bug], story: fn(u64, Option<Bug>)) {
 }
 
 /// The hub has heard every member, and is in the midst of writing a transaction that adds 1 to `berth`.
-fn freeze_and_cut_off(story: &mut Story, hub: NodeId, seed: u64) -> Ticket {
+pub(super) fn freeze_and_cut_off(story: &mut Story, hub: NodeId, seed: u64) -> Ticket {
     let booking = story.submit(hub, txn().add("berth", 1));
     story.run_until("its write begins", |story| story.is_keeping(hub));
     story.run_for(ms(2 + seed % 12));

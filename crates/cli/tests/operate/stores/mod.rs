@@ -36,12 +36,18 @@ pub fn await_keepers(cluster: &Cluster) -> Vec<u16> {
         (0..COMMITS)
             .try_for_each(|_| cluster.redis::<()>(members[0], "INCR tide"))
             .map_err(|it| it.to_string())?;
-        let mut keepers = Vec::new();
+        let (mut keepers, states) = (Vec::new(), cluster.nodes());
+        // To write for itself takes two syncs for a commit. A hub takes one to note what is durable.
+        let is_hub = |node| {
+            states
+                .iter()
+                .any(|it| it["id"] == node && it["roles"].as_array().unwrap().contains(&"hub".into()))
+        };
         for (&node, before) in members.iter().zip(before) {
             let [packs, syncs] = count(node);
             if packs > before[0] {
                 keepers.push(node);
-            } else if syncs - before[1] >= f64::from(COMMITS) {
+            } else if syncs - before[1] >= f64::from(if is_hub(node) { COMMITS * 3 / 2 } else { COMMITS }) {
                 return Err(format!("node {node} writes for itself"));
             }
         }

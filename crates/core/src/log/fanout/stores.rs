@@ -7,10 +7,10 @@
 //! acknowledge nothing, though they write the stores. A busy member speaks in every tick anyway, and any other is pinged.
 
 use super::Fanout;
-use super::keeping::StoreStream;
+use super::keeping::{Keeping, StoreStream};
 use super::member_stream::{MemberStream, PlaceInStore};
 use crate::context::Context;
-use crate::log::shared::layout::{self, LISTED_IN_HEAD};
+use crate::log::shared::layout::{self, FOLLOW_EVERY};
 use crate::log::space;
 use crate::types::disk::{StoreId, Tenure};
 use crate::types::messages::{Pack, ToLogServer};
@@ -22,10 +22,6 @@ use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// A member follows its store once in so many epochs, so that one head tells it all. Each has its own turn: the disk
-/// would hold up the packs if all wrote their bookmarks at once.
-const FOLLOW_EVERY: u64 = LISTED_IN_HEAD as u64 * 7 / 8;
 
 impl Fanout {
     pub(super) fn note_store(&mut self, cx: &mut Context, view: &View, member: usize, id: StoreId) {
@@ -72,12 +68,15 @@ impl Fanout {
     /// Its members are sent again whatever they have not been counted for, and write that themselves.
     pub(super) fn dismiss_keeper(&mut self, cx: &mut Context, view: &View, store: usize) {
         let log_start = self.log_start();
-        let (marked, took) =
-            self.stores[store].keeping.as_ref().map(|it| (it.confirmed, it.took)).unwrap_or_default();
+        let Some(&Keeping { tenure, confirmed: marked, took, .. }) = self.stores[store].keeping.as_ref()
+        else {
+            return;
+        };
         self.stores[store].dismiss(cx, log_start);
         for member in 0..self.streams.len() {
             if self.streams[member].store() == Some(store) {
-                // The keeper may have failed because the store is gone, and no later offer would make them look.
+                // The keeper may have failed because the store is gone or put back, and no later offer would make them look.
+                cx.send(self.streams[member].member, ToLogServer::Marked(tenure, marked));
                 self.streams[member].followed = Epoch(0);
                 self.streams[member].tell_to_follow(cx, marked, took);
                 self.streams[member].leave_tenure();

@@ -22,6 +22,9 @@ pub(in crate::log) const LISTED_IN_HEAD: usize = 128;
 pub(in crate::log) const LONGEST_ROSTER: usize = 512;
 pub(in crate::log) const HEAD_BYTES: usize = 3 * ALIGN;
 pub(in crate::log) const LISTED_IN_MARK: usize = 8;
+/// A member follows its store once in so many epochs, so that one head tells it all. Each has its own turn: the disk
+/// would hold up the packs if all wrote their bookmarks at once.
+pub(in crate::log) const FOLLOW_EVERY: u64 = LISTED_IN_HEAD as u64 * 7 / 8;
 /// Each sector of it is a whole copy. A torn write leaves each old or new, so only damage spoils all.
 pub const MARK_BYTES: usize = 2 * ALIGN;
 const CHECKSUM_BYTES: usize = size_of::<u32>();

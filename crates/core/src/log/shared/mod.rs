@@ -5,12 +5,14 @@
 //! tenure. A member that enters a later view seals the store, and only then [reads](reader) the marks, and reports.
 //! So either the keeper finds the seal, or the member finds the pack.
 
+mod check;
 mod files;
 mod keeper;
 pub(super) mod layout;
 mod reader;
 mod walk;
 
+pub(super) use check::Unreachable;
 pub(super) use files::SpareFiles;
 pub(super) use keeper::Keeper;
 pub(super) use reader::{SeatOffer, StoreNews, StoreReader};

@@ -5,7 +5,11 @@
 //!
 //! Invariant: the bookmark of a store that is not as it should be stays as it is, until the member has caught up. So each
 //! start finds that again, and the right store can still be put in its place.
+//!
+//! Invariant: a member holds only what a start would find. A pass reads only what is new, and every mark. So a mark that
+//! has gone back is harm, and after any other sign of damage a [check](super::check) walks all that is listed.
 
+use super::check::{StoreCheck, Unreachable};
 use super::layout::{Bookmark, Bookmarks, MOST_BOOKMARKS, StoreMark};
 use super::walk::PackWalk;
 use crate::context::Context;
@@ -13,6 +17,7 @@ use crate::types::disk::{File, Op, OpId, StoreContents, StoreFile, Tenure};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{ENDLESS, History, LogPosition, Progress, Span, ViewTag, before};
 use crate::types::{Epoch, Rare, ViewId};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(in crate::log) struct StoreReader {
@@ -24,6 +29,11 @@ pub(in crate::log) struct StoreReader {
     offer: Option<(SeatOffer, bool)>,
     is_due: bool,
     pass: Option<StorePass>,
+    /// Which files of marks the last pass found.
+    originals: BTreeMap<Tenure, u128>,
+    /// It begins with the marks of a pass.
+    check_is_due: bool,
+    check: Option<StoreCheck>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -39,14 +49,26 @@ struct FollowedTenure {
     /// This process has listed all before it. `None` until its first pass.
     next: Option<Epoch>,
     harm: Option<Harm>,
+    /// The last epoch that the tenure's mark is known to have named, from a pass or from the hub. `None` if there was no mark.
+    marked: Option<Epoch>,
+    /// The hub's word, until the next pass begins. The one under way may have read the mark earlier.
+    marked_since: Option<Epoch>,
+    /// The mark has gone back, where a keeper of a later view may have removed it. With the last epoch that may be lost.
+    fallen: Option<Epoch>,
+    /// Whether its new packs count toward a [proof of another branch](crate::types::witness).
+    ///
+    /// They do not if the store was sealed before this process first looked. An earlier one may have closed the bookmark,
+    /// and reported. A frozen keeper may then have marked another pack, and the directory have been put back.
+    is_witness: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+/// The worse comes last.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Harm {
-    /// The store lacks the tenure, or packs that the bookmark has seen.
-    StoreLacks,
     /// The store has seen the bookmark further on, so the directory was put back.
     BookmarkIsOld,
+    /// The store lacks the tenure, or packs that the member has seen. The member gives up all of the tenure.
+    StoreLacks,
 }
 
 struct StorePass {
@@ -54,6 +76,10 @@ struct StorePass {
     view: ViewId,
     offer: Option<SeatOffer>,
     survey: Option<OpId>,
+    sealed_before: ViewId,
+    /// Whether a check was due as it began, and whether it has found a reason for one.
+    is_for_check: bool,
+    suspects_damage: bool,
     /// The next bookmark to look at, or the one that is walked.
     at: usize,
     walk: Option<PackWalk>,
@@ -66,7 +92,8 @@ pub(in crate::log) struct StoreNews {
     /// Of every tenure. Any keeper may have removed what its mark says is trimmed.
     pub marks: Vec<StoreMark>,
     pub slices: Vec<FoundSlice>,
-    /// The newest of each bookmark, with its quorum.
+    /// The newest pack that it has, or had until a trim. And the newest of each bookmark that it is a witness of, with its quorum.
+    pub listed: Option<(ViewTag, Epoch)>,
     pub held: Vec<((ViewTag, Epoch), u16)>,
     /// For each walk that could not go back far enough, a batch that may be missing.
     pub unreached: Vec<(ViewTag, Epoch)>,
@@ -86,11 +113,7 @@ pub(in crate::log) struct FoundSlice {
 
 impl StoreReader {
     pub fn new(Bookmarks { serial, all }: Bookmarks) -> StoreReader {
-        let followed = Vec::from_iter(all.into_iter().map(|bookmark| FollowedTenure {
-            bookmark,
-            next: None,
-            harm: None,
-        }));
+        let followed = Vec::from_iter(all.into_iter().map(FollowedTenure::new));
         StoreReader { is_due: !followed.is_empty(), followed, serial, ..StoreReader::default() }
     }
 
@@ -106,6 +129,52 @@ impl StoreReader {
     pub fn awaited(&self) -> Option<OpId> {
         let pass = self.pass.as_ref()?;
         pass.survey.or_else(|| pass.walk.as_ref()?.awaited())
+    }
+
+    pub fn has_bookmarks(&self) -> bool {
+        !self.followed.is_empty()
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.check_is_due || self.check.is_some() || self.pass.as_ref().is_some_and(|pass| pass.is_for_check)
+    }
+
+    /// Asks for a check that begins after this moment.
+    pub fn check(&mut self, cx: &Context) {
+        if self.has_bookmarks() && cx.store.is_some() && !cx.planted(Bug::TrustIndex) {
+            (self.check_is_due, self.is_due) = (true, true);
+        }
+    }
+
+    pub fn go_on_checking(&mut self, cx: &mut Context) -> Option<Unreachable> {
+        let unreachable = self.check.as_mut()?.go_on(cx);
+        if self.check.take_if(|check| check.is_over()).is_some() {
+            self.is_due |= self.check_is_due;
+        }
+        unreachable
+    }
+
+    /// The hub's word that the keeper has marked that epoch.
+    pub fn note_marked(&mut self, tenure: Tenure, epoch: Epoch) {
+        let own = self.followed.iter_mut().filter(|it| it.bookmark.tenure == tenure);
+        own.for_each(|it| it.marked_since = it.marked_since.max(Some(epoch)));
+    }
+
+    pub fn has_fallen_marks(&self) -> bool {
+        self.followed.iter().any(|it| it.fallen.is_some())
+    }
+
+    /// `history` and `log_start` must be as new as any that the store's keepers had. Returns whether it has found harm.
+    pub fn judge_fallen_marks(&mut self, cx: &mut Context, history: &History, log_start: Epoch) -> bool {
+        let mut has_found_harm = false;
+        for followed in self.followed.iter_mut().filter(|it| it.fallen.is_some()) {
+            if followed.is_needed(history, log_start) {
+                cx.reached(Rare::StoreIsNotAsBookmarked);
+                (followed.harm, has_found_harm) = (Some(Harm::StoreLacks), true);
+            }
+            followed.fallen = None;
+        }
+        has_found_harm
     }
 
     pub fn has_bookmark_of(&self, tenure: Tenure) -> bool {
@@ -170,7 +239,8 @@ impl StoreReader {
     pub fn add_bookmark(&mut self, cx: &Context, SeatOffer { tenure, seat, quorum, from }: SeatOffer) {
         let from = if cx.planted(Bug::ListBeforeBookmark) { Epoch(0) } else { from };
         let bookmark = Bookmark { tenure, seat, quorum, from, newest: None, is_open: true };
-        self.followed.push(FollowedTenure { bookmark, next: Some(from), harm: None });
+        let (next, marked) = (Some(from), Some(Epoch(0)));
+        self.followed.push(FollowedTenure { next, marked, ..FollowedTenure::new(bookmark) });
     }
 
     /// The member holds all that it needs, with whatever the store has lost.
@@ -186,14 +256,8 @@ impl StoreReader {
 
     /// Drops the bookmarks of which the log needs nothing. `log_start` must be on the disk.
     pub fn prune(&mut self, history: &History, log_start: Epoch) {
-        let is_needed = |Bookmark { tenure, from, newest, is_open, .. }: Bookmark| {
-            let last = if is_open { Some(ENDLESS) } else { newest.map(|place| place.epoch) };
-            let overlaps = |span: Span| from <= span.last && Some(span.first) <= last;
-            tenure.view > history.tag().view
-                || history.spans(log_start).any(|(of, span)| of.tag.view == tenure.view && overlaps(span))
-        };
         if self.pass.is_none() {
-            self.followed.retain(|it| is_needed(it.bookmark));
+            self.followed.retain(|it| it.is_needed(history, log_start));
         }
     }
 
@@ -207,17 +271,40 @@ impl StoreReader {
         let survey =
             cx.store.map(|_| cx.disk(File::Store, Op::Survey { seals_before, lists_segments: false }));
         let (view, offer) = (self.view, self.offer.map(|(offer, _)| offer));
-        self.pass = Some(StorePass { view, offer, survey, at: 0, walk: None, news: StoreNews::default() });
+        self.followed.iter_mut().for_each(|it| it.marked = it.marked.max(it.marked_since.take()));
+        self.pass = Some(StorePass {
+            view,
+            offer,
+            survey,
+            sealed_before: ViewId(0),
+            is_for_check: self.check.is_none() && std::mem::take(&mut self.check_is_due),
+            suspects_damage: false,
+            at: 0,
+            walk: None,
+            news: StoreNews::default(),
+        });
         true
     }
 
     pub fn disk_done(&mut self, cx: &Context, op: OpId, data: &[u8]) {
+        self.check.iter_mut().for_each(|check| check.disk_done(cx, op, data));
         let Some(pass) = &mut self.pass else { return };
         if pass.survey.take_if(|survey| *survey == op).is_some() {
-            let files = StoreContents::decode(data).marks;
+            let StoreContents { marks: files, originals, sealed_before, .. } = StoreContents::decode(data);
+            let known = std::mem::replace(&mut self.originals, originals);
+            // Nobody can say how far the original had come, if the hub is gone.
+            for followed in self.followed.iter_mut().filter(|it| it.bookmark.is_open) {
+                let tenure = &followed.bookmark.tenure;
+                if known.get(tenure).is_some_and(|file| self.originals.get(tenure) != Some(file)) {
+                    followed.marked = Some(ENDLESS);
+                }
+            }
             let marks =
                 files.iter().filter_map(|(of, file)| StoreMark::read(cx.settings.disk_salt, *of, file));
             pass.news.marks = marks.collect();
+            // A power cut may take a seal. A later view's mark shows that there was one.
+            pass.sealed_before =
+                pass.news.marks.iter().map(|it| it.tenure.view).fold(sealed_before, ViewId::max);
         } else if let Some(walk) = pass.walk.as_mut().filter(|walk| walk.awaited() == Some(op)) {
             walk.take_head(cx, data);
         }
@@ -230,16 +317,34 @@ impl StoreReader {
         }
         let pass = self.pass.as_mut()?;
         while let Some(followed) = self.followed.get_mut(pass.at) {
-            let walk = pass.walk.get_or_insert_with(|| followed.walk(&pass.news.marks, progress));
+            let walk =
+                pass.walk.get_or_insert_with(|| followed.walk(followed.next, &pass.news.marks, progress));
             if cx.store.is_some() && walk.read_next(cx) {
                 return None;
             }
-            let Bookmark { tenure, .. } = followed.bookmark;
-            let is_over = tenure.view < pass.view || pass.offer.is_some_and(|offer| offer.tenure != tenure);
-            followed.finish(cx, pass.walk.take()?, is_over, &mut pass.news);
+            let Bookmark { tenure, is_open, .. } = followed.bookmark;
+            let is_replaced = pass.offer.is_some_and(|offer| offer.tenure != tenure);
+            // The walk may have gone on behind the damage from the bookmark, which now moves past it. And a keeper may
+            // have been replaced because its files were gone.
+            pass.suspects_damage |= walk.has_met_damage || is_replaced && is_open && followed.harm.is_none();
+            followed.is_witness &= followed.next.is_some()
+                || pass.sealed_before <= tenure.view
+                || cx.planted(Bug::WitnessAfterSeal);
+            followed.finish(cx, pass.walk.take()?, tenure.view < pass.view || is_replaced, &mut pass.news);
             pass.at += 1;
         }
-        let StorePass { offer, news, .. } = self.pass.take()?;
+        let StorePass { offer, news, is_for_check, suspects_damage, .. } = self.pass.take()?;
+        if is_for_check {
+            let kept = self.followed.iter().filter(|it| it.harm != Some(Harm::StoreLacks));
+            let walks = kept.map(|it| {
+                let walk = it.walk(None, &news.marks, progress);
+                let listed = Span { first: walk.wanted.first, last: it.bookmark.reached() };
+                (walk, listed)
+            });
+            self.check = Some(StoreCheck::new(walks.filter(|(_, it)| it.first <= it.last).collect()));
+        } else if suspects_damage {
+            self.check(cx);
+        }
         if let Some((current, is_confirmed)) =
             self.offer.as_mut().filter(|(current, _)| Some(*current) == offer)
         {
@@ -250,18 +355,43 @@ impl StoreReader {
 }
 
 impl FollowedTenure {
-    fn walk(&self, marks: &[StoreMark], mut progress: Progress) -> PackWalk {
+    fn new(bookmark: Bookmark) -> FollowedTenure {
+        FollowedTenure {
+            bookmark,
+            next: None,
+            harm: None,
+            marked: None,
+            marked_since: None,
+            fallen: None,
+            is_witness: true,
+        }
+    }
+
+    /// The last epoch that may be the member's.
+    fn last(&self) -> Option<Epoch> {
+        if self.bookmark.is_open { Some(ENDLESS) } else { self.bookmark.newest.map(|place| place.epoch) }
+    }
+
+    fn is_needed(&self, history: &History, log_start: Epoch) -> bool {
+        let (Bookmark { tenure, from, .. }, last) = (self.bookmark, self.last().max(self.fallen));
+        let overlaps = |span: Span| from <= span.last && Some(span.first) <= last;
+        tenure.view > history.tag().view
+            || history.spans(log_start).any(|(of, span)| of.tag.view == tenure.view && overlaps(span))
+    }
+
+    /// Back to the epoch `next`, or with none as a start does.
+    fn walk(&self, next: Option<Epoch>, marks: &[StoreMark], mut progress: Progress) -> PackWalk {
         let Bookmark { tenure, from, newest, is_open, .. } = self.bookmark;
         let mark = marks.iter().find(|mark| mark.tenure == tenure);
         mark.into_iter().for_each(|mark| progress.merge(mark.progress));
         let log_start = if tenure.view <= progress.view { progress.log_start } else { Epoch(0) };
         let last = if is_open && self.harm.is_none() { ENDLESS } else { self.bookmark.reached() };
-        let wanted = Span { first: self.next.unwrap_or(from).max(log_start), last };
-        PackWalk::new(tenure, wanted, mark, newest, is_open && self.next.is_none())
+        let wanted = Span { first: next.unwrap_or(from).max(log_start), last };
+        PackWalk::new(tenure, wanted, mark, newest, is_open && next.is_none())
     }
 
     fn finish(&mut self, cx: &mut Context, mut walk: PackWalk, is_over: bool, news: &mut StoreNews) {
-        if let Some(harm) = self.find_harm(cx, &walk, &news.marks).filter(|_| self.harm.is_none()) {
+        if let Some(harm) = self.find_harm(cx, &walk, &news.marks).filter(|&harm| Some(harm) > self.harm) {
             cx.reached(Rare::StoreIsNotAsBookmarked);
             (self.harm, news.has_found_harm) = (Some(harm), true);
             walk.entries.split_off(&self.bookmark.reached().next());
@@ -282,7 +412,14 @@ impl FollowedTenure {
                     is_old,
                 })
             }));
-            news.held.extend(walk.entries.keys().next_back().map(|&epoch| ((tag, epoch), quorum)));
+            let trimmed = (is_old && walk.wanted.first > from).then(|| (tag, before(walk.wanted.first)));
+            news.listed = news.listed.max(trimmed);
+            if let Some(&newest) = walk.entries.keys().next_back() {
+                news.listed = news.listed.max(Some((tag, newest)));
+                // The directory's marks rose with the bookmark. Any pack shows that its view was live.
+                let is_new = self.is_witness && newest > self.bookmark.reached();
+                news.held.push(((tag, if is_new { newest } else { Epoch(0) }), quorum));
+            }
             // At a start, what is missing shows in what the member lacks.
             let oldest = walk.entries.keys().next().filter(|_| !walk.is_complete && !is_old);
             news.unreached.extend(oldest.map(|&oldest| (tag, before(oldest))));
@@ -295,24 +432,30 @@ impl FollowedTenure {
         }
     }
 
-    fn find_harm(&self, cx: &Context, walk: &PackWalk, marks: &[StoreMark]) -> Option<Harm> {
+    fn find_harm(&mut self, cx: &Context, walk: &PackWalk, marks: &[StoreMark]) -> Option<Harm> {
         let Bookmark { tenure, seat, newest, is_open, .. } = self.bookmark;
+        let mark = marks.iter().find(|mark| mark.tenure == tenure);
+        let marked = mark.map(|mark| mark.last().unwrap_or_default());
+        let has_fallen = marked < std::mem::replace(&mut self.marked, marked).min(self.last())
+            && !cx.planted(Bug::TrustFallenMark);
         let stamp = walk.roster.as_ref().and_then(|roster| roster.get(usize::from(seat)));
         let is_first_look = is_open && self.next.is_none() && !cx.planted(Bug::TrustOldBookmark);
         if is_first_look && stamp.is_some_and(|&(_, stamp)| stamp > self.bookmark.reached()) {
             return Some(Harm::BookmarkIsOld);
         }
-        // A keeper of a later view removes a tenure's files once the log needs none of them.
+        // A keeper of a later view removes a tenure's files once the log needs none of them. A start lists only what it finds,
+        // and a running member judges that when it knows what the log needs.
         if marks.iter().any(|mark| mark.tenure.view > tenure.view) || cx.planted(Bug::TrustAnyStore) {
+            self.fallen = self.fallen.max(self.last().filter(|_| has_fallen));
             return None;
         }
-        let lacks = match marks.iter().find(|mark| mark.tenure == tenure) {
+        let lacks = match mark {
             None => is_open || newest.is_some(),
             Some(mark) => {
                 let is_unmarked = newest.is_some_and(|place| Some(place.epoch) > mark.last());
                 is_unmarked && self.next.is_none() && walk.lacks(self.bookmark.reached())
             }
         };
-        lacks.then_some(Harm::StoreLacks)
+        (lacks || has_fallen).then_some(Harm::StoreLacks)
     }
 }

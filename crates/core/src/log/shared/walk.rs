@@ -8,12 +8,14 @@ use crate::types::{Epoch, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct PackWalk {
-    tenure: Tenure,
-    wanted: Span,
+    pub tenure: Tenure,
+    pub wanted: Span,
     pub tag: Option<ViewTag>,
     pub entries: BTreeMap<Epoch, PackEntry>,
     /// Whether no wanted pack lies before those.
     pub is_complete: bool,
+    /// Whether a head that it has read was not intact.
+    pub has_met_damage: bool,
     /// As the newest intact head has it, once one has been read.
     pub roster: Option<Vec<(NodeId, Epoch)>>,
     needs_roster: bool,
@@ -38,6 +40,7 @@ impl PackWalk {
             tag: mark.map(|mark| mark.tag),
             entries: BTreeMap::new(),
             is_complete: false,
+            has_met_damage: false,
             roster: None,
             needs_roster,
             untried: seen.into_iter().collect(),
@@ -84,7 +87,10 @@ impl PackWalk {
         let Some((_, place)) = self.reading.take() else { return };
         let head = PackHead::read(cx.settings.disk_salt, self.tenure, place.segment, place.page, bytes);
         // Its segment may have been used again.
-        let Some((head, entry)) = head.filter(|(head, _)| head.place == place) else { return };
+        let Some((head, entry)) = head.filter(|(head, _)| head.place == place) else {
+            self.has_met_damage = true;
+            return;
+        };
         self.entries.insert(place.epoch, entry);
         self.is_complete |= place.epoch <= self.wanted.first;
         self.take(&head.earlier, head.earlier.len() < LISTED_IN_HEAD);

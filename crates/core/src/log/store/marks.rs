@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::log::shared::layout::Bookmarks;
 use crate::types::disk::{ALIGN, File, Op, OpId, SECTOR};
 use crate::types::recovery_point::{LogPosition, ViewTag};
-use crate::types::witness::Witness;
+use crate::types::witness::{Watermark, Witness};
 use crate::types::{Epoch, Format, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -41,6 +41,9 @@ pub(in crate::log) struct LogMarks {
     /// They follow the rest in each slot.
     #[serde(skip)]
     pub bookmarks: Bookmarks,
+    /// And this follows them, from format 32 on.
+    #[serde(skip)]
+    durable: Watermark,
 }
 
 #[derive(Default)]
@@ -104,6 +107,7 @@ impl LogMarks {
         Witness {
             held: self.held_by_each(owner).collect(),
             quorums: quorums.into_iter().collect(),
+            durable: self.durable,
             ..Witness::default()
         }
     }
@@ -114,6 +118,7 @@ impl LogMarks {
             held: self.held.max(other.held),
             quorum: self.quorum.max(other.quorum),
             damaged: self.damaged.max(other.damaged),
+            durable: self.durable.max(other.durable),
             found: self.found.max(other.found),
             mended: self.mended.max(other.mended),
             were_lost: self.were_lost || other.were_lost,
@@ -135,16 +140,17 @@ impl LogMarks {
 
     fn in_slot(salt: u32, node: NodeId, slot: &[u8]) -> Option<LogMarks> {
         let (sum, body) = slot.split_first_chunk()?;
-        let (marks, bookmarks) =
+        let (marks, bookmarks, durable) =
             (*sum == checksum(salt, node, body)).then(|| postcard::from_bytes(body).ok())??;
-        Some(LogMarks { bookmarks, ..marks })
+        Some(LogMarks { bookmarks, durable, ..marks })
     }
 
     fn to_file(&self, salt: u32, node: NodeId) -> Vec<u8> {
         let mut slot = [0; SECTOR];
         let (sum, body) = slot.split_first_chunk_mut().expect("a sector is longer than a checksum");
         let own = LogMarks { lent_in: ViewTag::default(), lent: Vec::new(), ..self.clone() };
-        postcard::to_slice(&(own, &self.bookmarks), body).expect("a sector has room for so many numbers");
+        postcard::to_slice(&(own, &self.bookmarks, self.durable), body)
+            .expect("a sector has room for so many numbers");
         *sum = checksum(salt, node, body);
         slot.repeat(WRITTEN_BYTES / SECTOR)
     }
@@ -226,6 +232,14 @@ impl MarkFile {
 
     pub fn has_synced_bookmarks(&self) -> bool {
         self.wanted.bookmarks.serial == self.synced.bookmarks.serial
+    }
+
+    pub fn has_synced_mending(&self) -> bool {
+        self.wanted.mended == self.synced.mended
+    }
+
+    pub fn note_durable(&mut self, durable: Watermark) {
+        self.wanted.durable = self.wanted.durable.max(durable);
     }
 
     pub fn note_damaged(&mut self, newest: Option<Key>) {
@@ -333,6 +347,7 @@ mod tests {
             found,
             mended: found,
             were_lost: true,
+            durable: Watermark { view: tag.view, epoch },
             bookmarks: Bookmarks { serial: LARGEST_COUNT, all: vec![bookmark; MOST_BOOKMARKS] },
             ..LogMarks::default()
         };

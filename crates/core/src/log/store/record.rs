@@ -125,6 +125,10 @@ impl Listing {
     pub fn opened_by(label: Label, segment: u32) -> Listing {
         Listing { segment, serial: label.of_opening().serial, records: Vec::new() }
     }
+
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.records.iter().flat_map(|record| &record.keys).copied()
+    }
 }
 
 impl DiskRecord<'_> {

@@ -8,7 +8,7 @@ use super::record::{Key, Listing};
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::types::planted::Bug;
-use crate::types::recovery_point::{Span, ViewTag, before};
+use crate::types::recovery_point::{Span, ViewTag};
 use serde_bytes::ByteBuf;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,11 +60,7 @@ impl FragmentStore {
     pub fn gaps(&self, tag: ViewTag, epochs: Span) -> impl Iterator<Item = Span> {
         let listed = self.index.range((tag, epochs.first)..=(tag, epochs.last));
         let kept = listed.filter(|(_, place)| !self.sharing.has_lost(place)).map(|(&(_, epoch), _)| epoch);
-        let mut next = epochs.first;
-        kept.chain([epochs.last.next()]).filter_map(move |epoch| {
-            let first = std::mem::replace(&mut next, epoch.next());
-            (first < epoch).then(|| Span { first, last: before(epoch) })
-        })
+        epochs.without(kept)
     }
 
     pub fn push_repair(&mut self, key: Key, batch: Vec<u8>) {

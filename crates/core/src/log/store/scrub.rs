@@ -4,6 +4,8 @@
 //! It walks the index from the oldest fragment batch to the newest, one short read at a time. The pause after
 //! each read is that read's share of the time that the walk has left, so a walk takes `Settings::scrub_every`
 //! however the log grows.
+//!
+//! That reads no mark and no head of a store, by which a start finds the slices. So twice in a period the store is checked too.
 
 use super::record::Key;
 use super::{FragmentStore, Reading};
@@ -27,6 +29,8 @@ pub(super) struct Scrub {
     end: Option<Key>,
     reading: Option<Reading>,
     pub bytes_read: u64,
+    /// When the store is next checked.
+    check_at: Option<Time>,
 }
 
 impl Scrub {
@@ -40,6 +44,21 @@ impl Scrub {
 impl FragmentStore {
     /// Begins the next read if it is due. Returns when to call again.
     pub fn scrub(&mut self, cx: &mut Context) -> Time {
+        self.scrub_batches(cx).min(self.scrub_store(cx))
+    }
+
+    fn scrub_store(&mut self, cx: &mut Context) -> Time {
+        if !self.sharing.has_bookmarks() {
+            return Time::NEVER;
+        }
+        if self.scrub.check_at.take_if(|&mut at| at <= cx.now).is_some() {
+            self.sharing.check(cx);
+            cx.poll_again(false);
+        }
+        *self.scrub.check_at.get_or_insert(cx.now + cx.settings.scrub_every / 2)
+    }
+
+    fn scrub_batches(&mut self, cx: &mut Context) -> Time {
         let (scrub, period) = (&mut self.scrub, cx.settings.scrub_every);
         if scrub.reading.is_some() {
             return Time::NEVER;

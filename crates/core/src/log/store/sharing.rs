@@ -1,15 +1,18 @@
 //! The batches that a member has in its store. They are in its index like any others.
 //!
 //! A keeper frees packs without asking the members. So a slice that cannot be read is only a *suspect*, until another
-//! pass has shown that the log still needs it.
+//! pass has shown that the log still needs it. So is one that a start would not find.
 
 use super::record::Key;
 use super::{DiskPlace, FragmentStore, Reading};
 use crate::context::Context;
-use crate::log::shared::{SeatOffer, StoreNews, StoreReader};
-use crate::types::disk::{File, OpId, StoreFile, StoreReaders, Tenure};
+use crate::log::shared::layout::FOLLOW_EVERY;
+use crate::log::shared::{SeatOffer, StoreNews, StoreReader, Unreachable};
+use crate::types::disk::{File, OpId, StoreReaders, Tenure};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{History, LogPosition, RecoveryPoint};
+use crate::types::view::View;
+use crate::types::witness::Watermark;
 use crate::types::{Epoch, Rare, ViewId};
 use std::collections::BTreeSet;
 
@@ -29,6 +32,8 @@ pub(super) struct Sharing {
     suspects: BTreeSet<Key>,
     /// The store has this mark, of a view that the member does not know to have gone live.
     later: Option<Key>,
+    /// The newest pack that it has listed. The directory's marks may not name it.
+    pub listed: Option<Key>,
     has_found_damage: bool,
 }
 
@@ -41,13 +46,22 @@ impl Sharing {
         self.reader.as_ref()?.awaited().or_else(|| self.tail.as_ref()?.next_piece())
     }
 
+    pub fn has_bookmarks(&self) -> bool {
+        self.reader.as_ref().is_some_and(StoreReader::has_bookmarks)
+    }
+
+    /// Has the store walked as a start would.
+    pub fn check(&mut self, cx: &Context) {
+        self.reader.iter_mut().for_each(|reader| reader.check(cx));
+    }
+
     pub fn harmed(&self) -> Option<LogPosition> {
         self.reader.as_ref()?.harmed()
     }
 
     /// Whether the slice is in a store that is not as its bookmark says. The bookmark goes once the member has caught up.
     pub fn has_lost(&self, place: &DiskPlace) -> bool {
-        let File::Kept(StoreFile::Segment(tenure, _)) = place.file else { return false };
+        let Some(tenure) = place.tenure() else { return false };
         self.reader.as_ref().is_some_and(|reader| reader.lacking().any(|lacking| lacking == tenure))
     }
 
@@ -72,10 +86,16 @@ impl FragmentStore {
         self.sharing.reader.iter_mut().for_each(StoreReader::follow);
     }
 
+    /// The hub's word that the keeper has marked that epoch. The next pass must find it so.
+    pub fn note_marked(&mut self, tenure: Tenure, marked: Epoch) {
+        self.sharing.reader.iter_mut().for_each(|reader| reader.note_marked(tenure, marked));
+    }
+
     /// Call it when a later view is known to be live.
     pub fn review_suspects(&mut self) {
-        let suspects = std::mem::take(&mut self.sharing.suspects);
-        self.sharing.suspect(suspects);
+        if self.has_suspects() {
+            self.sharing.reader.iter_mut().for_each(StoreReader::follow_anyway);
+        }
     }
 
     pub fn set_offer(&mut self, offer: Option<SeatOffer>) {
@@ -93,10 +113,41 @@ impl FragmentStore {
 
     pub fn has_suspects(&self) -> bool {
         !(self.sharing.suspects.is_empty() && self.sharing.judged.is_empty())
+            || self.sharing.reader.as_ref().is_some_and(StoreReader::has_fallen_marks)
     }
 
-    pub fn later_mark(&self) -> Option<Key> {
-        self.sharing.later
+    /// Whether the index lists just what a start would find, as far as the member has reason to look.
+    pub fn is_settled(&self) -> bool {
+        let is_checking = self.sharing.reader.as_ref().is_some_and(StoreReader::is_checking);
+        self.is_loaded() && !self.is_following() && !self.has_suspects() && !is_checking
+    }
+
+    /// What the store's marks show beyond the directory's.
+    pub fn marks_in_store(&self) -> impl Iterator<Item = Key> {
+        self.sharing.later.into_iter().chain(self.sharing.listed)
+    }
+
+    /// Bookmarks lag, so stores that are put back a little would look sound. But a member that moves its bookmark also
+    /// notes what is durable. Many members do that all the time. Where they are few, hubs take turns to note each epoch.
+    pub fn note_durable_as_hub(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        point: &RecoveryPoint,
+        durable: Epoch,
+    ) {
+        if (view.members.len() as u64) < FOLLOW_EVERY && self.sharing.has_bookmarks() {
+            let (turn, hubs) = (view.cell_of_hub(cx.me).unwrap_or(0) as u64, view.cells.len() as u64);
+            self.note_durable(cx, point, Epoch(durable.0.saturating_sub((durable.0 + turn) % hubs)));
+            self.marks.write(cx);
+        }
+    }
+
+    /// In the view that `point` opens. The epochs that its recovery has logged again are not marked.
+    fn note_durable(&mut self, cx: &Context, point: &RecoveryPoint, epoch: Epoch) {
+        if epoch >= point.first_epoch && !cx.planted(Bug::ForgetWatermark) {
+            self.marks.note_durable(Watermark { view: point.history.tag().view, epoch });
+        }
     }
 
     pub fn has_room_for_bookmark(&self) -> bool {
@@ -129,13 +180,15 @@ impl FragmentStore {
     }
 
     /// The member has caught up. So whatever it lacks from now on is damage, even if its disk was once found empty.
-    pub fn note_mended(&mut self) {
+    /// Returns whether the next start would know that.
+    pub fn note_mended(&mut self) -> bool {
         self.label.born = Some(LogPosition::default());
         self.marks.note_mended();
         if let Some(reader) = &mut self.sharing.reader {
             reader.note_mended();
             reader.save(self.marks.bookmarks_mut());
         }
+        self.marks.has_synced_mending() && self.marks.has_synced_bookmarks()
     }
 
     pub fn prune_bookmarks(&mut self, history: &History, log_start: Epoch) {
@@ -145,7 +198,7 @@ impl FragmentStore {
         }
     }
 
-    /// `point` is the newest that the member has heard of. Returns whether a pass has ended.
+    /// `point` is the newest that the member has heard of. Returns whether a pass or a check has ended.
     pub fn read_store(&mut self, cx: &mut Context, point: Option<&RecoveryPoint>) -> bool {
         let mut has_ended = false;
         while self.startup.is_none() && self.marks.is_loaded() {
@@ -156,6 +209,13 @@ impl FragmentStore {
                 *is_starting = reader.is_busy();
                 reader
             });
+            let was_checking = reader.is_checking();
+            let unreachable = reader.go_on_checking(cx);
+            has_ended |= was_checking && !reader.is_checking();
+            if let Some(unreachable) = unreachable {
+                self.give_up(cx, unreachable);
+                continue;
+            }
             if reader.begin(cx) {
                 judged.append(suspects);
             }
@@ -168,6 +228,19 @@ impl FragmentStore {
             has_ended = true;
         }
         has_ended
+    }
+
+    /// They become suspects: the keeper may have freed them while the check went on.
+    fn give_up(&mut self, cx: &mut Context, Unreachable { tenure, epochs }: Unreachable) {
+        let is_lost = |&(&(_, epoch), place): &(&Key, &DiskPlace)| {
+            place.tenure() == Some(tenure)
+                && epochs
+                    .get(epochs.partition_point(|span| span.last < epoch))
+                    .is_some_and(|span| span.contains(epoch))
+        };
+        let lost = Vec::from_iter(self.index.iter().filter(is_lost).map(|(&key, _)| key));
+        self.drop_batches(cx, lost.iter().map(|&key| key..=key));
+        self.sharing.suspect(lost);
     }
 
     /// Those in the last segment.
@@ -188,7 +261,7 @@ impl FragmentStore {
         self.sharing.reader.iter_mut().for_each(|reader| reader.disk_done(cx, op, data));
     }
 
-    fn take_news(&mut self, cx: &mut Context, news: StoreNews, point: Option<&RecoveryPoint>) {
+    fn take_news(&mut self, cx: &mut Context, mut news: StoreNews, point: Option<&RecoveryPoint>) {
         let last_live = point.map(|point| point.history.tag().view);
         self.sharing.later = None;
         for mark in &news.marks {
@@ -214,6 +287,11 @@ impl FragmentStore {
         };
         // The store's mark may not be durable yet. So this counts only once the directory has it, with its bookmark.
         news.held.into_iter().for_each(|(key, quorum)| self.marks.note_held(key, quorum));
+        let has_moved = !self.marks.has_synced_bookmarks();
+        if let Some(point) = point.filter(|_| has_moved && Some(progress.view) == last_live) {
+            self.note_durable(cx, point, progress.durable);
+        }
+        self.sharing.listed = self.sharing.listed.max(news.listed);
         for found in news.slices {
             if is_needed(&found.key) && !self.index.contains_key(&found.key) {
                 let (offset, len, weight) = (found.offset, found.len, found.weight);
@@ -230,12 +308,22 @@ impl FragmentStore {
             cx.reached(Rare::StoreReadFindsDamage);
             self.forget_damaged(cx, &damaged);
         }
+        if let (Some(reader), Some(RecoveryPoint { history, .. }), None) =
+            (&mut self.sharing.reader, point, self.sharing.later)
+        {
+            let log_start = if progress.log_id == history.log_id { progress.log_start } else { Epoch(0) };
+            news.has_found_harm |= reader.judge_fallen_marks(cx, history, log_start.max(history.log_start));
+        }
         // A start may only have been given the wrong path.
         if news.has_found_harm && !self.sharing.is_starting {
             self.damaged +=
                 self.index.values().filter(|place| self.sharing.has_lost(place)).count().max(1) as u64;
         }
-        self.sharing.has_found_damage |= news.has_found_harm || !damaged.is_empty();
+        if news.has_found_harm || !damaged.is_empty() {
+            self.sharing.has_found_damage = true;
+            // Whatever has caused that may have hit heads too.
+            self.sharing.check(cx);
+        }
         self.sharing.suspect(news.unreached);
     }
 }

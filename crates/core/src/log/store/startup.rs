@@ -3,11 +3,15 @@
 //! Each segment opens with a list of what the one before it holds. So it is enough to read the first pages of
 //! each, and the whole of those that nothing lists: usually the newest and a spare. What is only listed may be
 //! corrupt, so it counts toward being caught up only once it has been read back: the *audit*.
+//!
+//! A batch that was repaired is there twice, and no listing tells which copy is intact, or newer: a repair may have its
+//! own segment open beside the main one. So both segments are read whole, and the newest intact record counts.
 
 use super::Reading;
 use super::record::{DiskRecord, Key, Label, Listing, OtherVersion};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, OpId};
+use crate::types::planted::Bug;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An opening record that is longer than this only costs two segments their shortcut.
@@ -23,6 +27,12 @@ pub(super) struct StartupScan {
     pub serials: BTreeMap<u32, u64>,
     /// By segment and serial number, since a listing may be of a segment's earlier use.
     listings: BTreeMap<(u32, u64), Listing>,
+    /// The lengths of the segments that are only listed.
+    listed: BTreeMap<u32, u64>,
+    /// The serial numbers of the records that have been read, by segment and offset.
+    record_serials: BTreeMap<(u32, u64), u64>,
+    /// The batches that are in several segments, once all are listed.
+    doubles: Option<BTreeSet<Key>>,
     pub findings: StartupFindings,
 }
 
@@ -78,6 +88,8 @@ impl StartupScan {
                 // What is older than its opening record is left over from an earlier use.
                 let serial = self.serials.get(&segment).copied().unwrap_or(0);
                 let current = records.iter().filter(|record| record.label.serial >= serial);
+                let serials = current.clone().map(|it| ((segment, it.offset as u64), it.label.serial));
+                self.record_serials.extend(serials);
                 let records = current.map(DiskRecord::entry).collect();
                 self.findings.listings.push(Listing { segment, serial, records });
             }
@@ -102,6 +114,39 @@ impl StartupScan {
             };
             self.findings.listings.push(listing);
             self.findings.unaudited.insert(segment);
+            self.listed.insert(segment, len);
+        }
+        if self.doubles.is_some() {
+            self.drop_older_copies();
+        } else if !cx.planted(Bug::TrustLaterSegment) {
+            self.distrust_listings_of_doubles();
+            self.read_next(cx);
+        }
+    }
+
+    fn distrust_listings_of_doubles(&mut self) {
+        let StartupFindings { listings, unaudited, .. } = &mut self.findings;
+        let mut copies =
+            Vec::from_iter(listings.iter().flat_map(|it| it.keys().map(|key| (key, it.segment))));
+        copies.sort_unstable();
+        copies.dedup();
+        let doubles = copies.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[0].0);
+        let doubles = self.doubles.insert(doubles.collect());
+        let is_in_doubt =
+            |it: &mut Listing| it.keys().any(|key| doubles.contains(&key)) && unaudited.remove(&it.segment);
+        self.opened
+            .extend(listings.extract_if(.., is_in_doubt).map(|it| (it.segment, self.listed[&it.segment])));
+    }
+
+    fn drop_older_copies(&mut self) {
+        let mut records = Vec::from_iter(self.findings.listings.iter_mut().flat_map(|listing| {
+            let (segment, serials) = (listing.segment, &self.record_serials);
+            listing.records.iter_mut().filter_map(move |it| Some((*serials.get(&(segment, it.offset))?, it)))
+        }));
+        records.sort_unstable_by_key(|&(serial, _)| std::cmp::Reverse(serial));
+        let (doubles, mut seen) = (self.doubles.take().unwrap_or_default(), BTreeSet::new());
+        for (_, record) in records {
+            record.keys.retain(|key| !doubles.contains(key) || seen.insert(*key));
         }
     }
 }

@@ -193,6 +193,8 @@ pub(crate) enum ToLogServer {
     Follow {
         took_us: u32,
     },
+    /// The keeper of that tenure is dismissed, and has marked this epoch.
+    Marked(Tenure, Epoch),
     Store {
         epoch: Epoch,
         /// Shared, because with k = 1 it is the whole epoch, and the same for every member.
