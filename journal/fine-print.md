@@ -1,7 +1,7 @@
 # The fine print
 
 [The list of promises](promises-list.md#where-the-fine-print-promises-less) found 22 places where the documents of 86b2857 promised less than the brief, and 13 where they contradicted each other.
-Writing a breach down does not excuse it. So each is now fixed, shown to be unavoidable, or [a known issue](../docs/known-issues.md). The numbers in the tables are those of [bugs](bugs/README.md).
+Writing a breach down does not excuse it. So each is now fixed, shown to be unavoidable, or [a known issue](../README.md#known-issues). The numbers in the tables are those of [bugs](bugs/README.md).
 
 ## Less than the brief
 | | It said | Now |

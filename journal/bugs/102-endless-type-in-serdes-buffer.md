@@ -1,6 +1,6 @@
 # 102. A type that wraps only itself overflows the stack within a tagged or untagged enum
 
-**Status:** limit
+**Status:** open
 
 **Found by.** The developer who mended bug 53.
 
@@ -34,4 +34,6 @@ A procedure's arguments and result were also read on the caller's own stack, whi
 
 **Cost.** None known. The fix needs unwinding, so a program that is built with `panic = "abort"` still ends. Until it is stopped, such an enum copies its data at each level, so a large list may still take all memory.
 
-**Limit,** as [the manual](../../docs/limits.md#types-that-never-end) states. A type that wraps nothing but itself, such as `struct N(Option<Box<N>>)`, ends the process if it reads another type's value from within a tagged, untagged or flattened type. Give such a type a second field.
+**Left,** as [the manual](../../docs/limits.md#types-that-never-end) states. A type that wraps nothing but itself, such as `struct N(Option<Box<N>>)`, ends the process if it reads another type's value from within a tagged, untagged or flattened type. Give such a type a second field.
+
+**Verdict.** A limit in serde would mend it. So it counts as open.

@@ -1,6 +1,6 @@
 # 332. Beside a NaN, a `set` does not see what a hand-written `Debug` hides
 
-**Status:** limit
+**Status:** open
 
 **Found by.** The developer of the rule for typed values.
 
@@ -18,4 +18,6 @@ So where `==` is silent, `Debug` is the only equality that the type defines. It 
 
 **Test.** `beside_a_nan_only_what_debug_shows_can_be_told_apart` shows that the answers are the same. There is no fix for it to fail without.
 
-**Limit,** as [the manual](../../docs/limits.md#what-a-type-calls-equal) states.
+**Left,** as [the manual](../../docs/limits.md#what-a-type-calls-equal) states.
+
+**Verdict.** It follows from a choice, which is to accept NaNs. So it counts as open.

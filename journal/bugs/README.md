@@ -3,7 +3,7 @@
 Random faults found no wrong answer in 86b2857. Reading its code with intent to break it, and checking each promise from outside, found bugs 1 to 100.
 Each has a file: who found it, how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
 
-An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../docs/known-issues.md). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
+An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../README.md#known-issues). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
 A *limit* is a bug with a proof that no design can mend it. It keeps its test, and [the limits](../../docs/limits.md) state it.
 
 ## Lost data and wrong answers
@@ -130,7 +130,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | | What went wrong | |
 |--:|---|---|
 | [101](101-old-disks-with-old-files.md) | Old disks with old cluster files, from before the cluster grew, serve alone | fixed |
-| [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | limit |
+| [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | open |
 | [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
 | [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
@@ -326,7 +326,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [329](329-python-default-is-not-written.md) | A Python `set` leaves out a field that its `get` had filled in | fixed |
 | [330](330-forked-child-logs-nothing.md) | A child that is forked after the first line logs nothing | fixed |
 | [331](331-digits-hide-an-upgrade.md) | A declared upgrade does not run between an integer, its digits and a list of bytes | fixed |
-| [332](332-debug-hides-a-difference-beside-a-nan.md) | Beside a NaN, a `set` does not see what a hand-written `Debug` hides | limit |
+| [332](332-debug-hides-a-difference-beside-a-nan.md) | Beside a NaN, a `set` does not see what a hand-written `Debug` hides | open |
 | [333](333-salvage-mixes-two-histories.md) | A salvage believes a disk or table of another history | fixed |
 | [334](334-salvage-calls-a-broken-state-whole.md) | A salvage says "No gap" of a state that is known to be broken | fixed |
 | [390](390-salvage-takes-a-table-of-a-short-branch.md) | A salvage fills a hole with a table of an abandoned branch | fixed |
@@ -662,7 +662,7 @@ At e4d223f it was busy during the first two.
 | [1622](1622-watch-loop-that-no-node-knows-again.md) | A `WATCH` loop loses its bound if no node can know its retry | open |
 | [1623](1623-refused-connection-serves-no-more.md) | A Redis client that has read `TRYAGAIN` must send again on another connection | limit |
 | [1624](1624-abandoned-flush-behind-another.md) | An abandoned `FLUSHALL` that waits behind another may still run | fixed |
-| [1625](1625-watch-loop-that-slows-down-fails-again.md) | A `WATCH` loop that is slow only in its turn fails more than once | limit |
+| [1625](1625-watch-loop-that-slows-down-fails-again.md) | A `WATCH` loop that is slow only in its turn fails more than once | open |
 | [1700](1700-one-disk-of-another-branch-overrules-the-majority.md) | One disk of another branch overrules a sound majority | fixed |
 | [1701](1701-lone-node-serves-a-copy-that-was-started.md) | A lone node serves an older copy that was once started | fixed |
 | [1713](1713-struct-with-a-dict-cannot-be-upgraded.md) | A Python record with a `dict` field cannot be upgraded | fixed |
@@ -773,3 +773,65 @@ At e4d223f it was busy during the first two.
 | [2462](2462-slow-script-waits-out-a-hung-disk.md) | A slow script on a sound node may wait until another's disk no longer hangs | open |
 | [2500](2500-writers-of-a-table-undo-each-others-entries.md) | Writers of a table undo each other's entries | fixed |
 | [2510](2510-thousand-nodes-collapsed-once.md) | A thousand nodes on one machine once gave up most of their load | open |
+
+## Found in 4d2deb90 and since
+| | What went wrong | |
+|--:|---|---|
+| [3000](3000-idle-trim-deletes-live-entries.md) | A trim that removes nothing deletes live entries | fixed |
+| [3001](3001-idle-acknowledgement-deletes-its-group.md) | An acknowledgement that gives 0 deletes its group | fixed |
+| [3002](3002-an-import-gives-its-expiry-to-a-table-that-exists.md) | An import gives its expiry to a collection that exists | fixed |
+| [3003](3003-a-load-stores-a-batch-twice.md) | A load stores a batch twice, over later writes | fixed |
+| [3004](3004-the-environment-beats-a-typed-directory.md) | `HARBOR_URL` beats a typed `--dir` | fixed |
+| [3005](3005-a-queues-import-repeats-jobs.md) | Each run of a queue's import repeats its first jobs, and a stream's loses entries | fixed |
+| [3006](3006-a-prefix-goes-before-a-streams-ids.md) | `--prefix` goes before a stream's ids | fixed |
+| [3007](3007-lost-store-is-repaired-only-for-the-last-view.md) | Members of a lost store repair only the last view's part | fixed |
+| [3008](3008-mended-store-hides-its-older-packs.md) | A mended store hides its older packs | fixed |
+| [3009](3009-start-prefers-the-damaged-copy.md) | A start prefers a damaged copy to the one that repaired it | fixed |
+| [3010](3010-running-members-miss-a-store-that-is-put-back.md) | Running members miss a store that is put back | fixed |
+| [3011](3011-scrub-misses-marks-and-heads.md) | The scrub reads neither a store's marks nor its heads | fixed |
+| [3016](3016-interrupted-subscriber-loses-messages.md) | A signal makes a Python subscriber lose messages in silence | fixed |
+| [3017](3017-unsubscribe-drops-acknowledged-messages.md) | `UNSUBSCRIBE` drops messages that were acknowledged before it | fixed |
+| [3018](3018-stop-cuts-off-a-reply.md) | SIGTERM cuts off the reply of a pop that has committed | fixed |
+| [3019](3019-exact-drops-columns-and-changes-cells.md) | A CSV file with `$exact` drops unknown columns, and changes cells that nobody edited | fixed |
+| [3020](3020-a-round-trip-drops-small-things.md) | An export and its import drop a row of blanks, an empty stream, a last id and an expiry | fixed |
+| [3021](3021-a-load-brings-back-a-dropped-index.md) | A load brings back an index that was dropped | fixed |
+| [3022](3022-recent-copy-of-a-store-is-served.md) | A recent copy of a store that has most members is served as the truth | fixed |
+| [3036](3036-restart-spreads-data-that-does-not-fit.md) | A restart spreads data over fewer homes than it had | fixed |
+| [3037](3037-lost-preferred-node-overfills-the-others.md) | When a preferred node stops, the others are filled past the ceiling | fixed |
+| [3038](3038-change-of-members-overfills-a-node.md) | A change of members fills one node past the ceiling | fixed |
+| [3039](3039-spread-home-keeps-gigabytes-of-old-values.md) | A home of spread data keeps over a gigabyte of old values | fixed |
+| [3040](3040-late-mark-and-an-old-directory-pass-for-two-histories.md) | A late mark and one old directory pass for two histories | fixed |
+| [3060](3060-payload-is-parsed-as-json.md) | A stream of bytes parses what a Redis client added | fixed |
+| [3072](3072-an-export-has-a-later-definition.md) | An export has a table's rows from one state, and its definition from a later one | fixed |
+| [3073](3073-a-decimal-is-a-thousand-times-too-small.md) | With semicolons, a `Decimal` of `1.250` is stored as 1.25 | fixed |
+| [3074](3074-plain-keys-take-the-first-keys-type.md) | Plain keys in CSV are read by the first key's type | fixed |
+| [3075](3075-csv-with-no-type-changes-values.md) | With no type, CSV turns `7.10` into 7.1, and one key into two rows | fixed |
+| [3076](3076-a-title-is-taken-for-the-header.md) | A title, or a heading with a comma, misleads the reader of CSV | fixed |
+| [3077](3077-ordinary-files-are-refused.md) | Ordinary files of Excel and pandas are refused, and one with spaces is misread | fixed |
+| [3078](3078-an-import-skips-its-checks-of-types.md) | An import skips its checks of types | fixed |
+| [3079](3079-get-prints-another-row.md) | `harbor get` prints another key's row | fixed |
+| [3080](3080-an-overwrite-spoils-a-groups-lag.md) | `--overwrite` spoils a group's lag | fixed |
+| [3081](3081-status-counts-one-store-as-two.md) | `status` counts one store as two | fixed |
+| [3110](3110-a-csv-export-has-formulas.md) | Users' text in a CSV export can be a formula | fixed |
+| [3111](3111-an-export-is-open-to-all.md) | A new export is open to all local users | fixed |
+| [3112](3112-an-import-prints-escape-sequences.md) | `import` prints a file's escape sequences to the terminal | fixed |
+| [3115](3115-python-aborts-at-exit-in-a-load.md) | Python aborts at exit if a daemon thread is in `load` | fixed |
+| [3138](3138-claim-behind-trimmed-entries.md) | A claim never gets past many trimmed entries | fixed |
+| [3142](3142-ctrl-c-does-not-end-a-load.md) | Ctrl-C does not end a `load` for tens of seconds | fixed |
+| [3160](3160-restart-ends-workers.md) | A node's routine restart ends its RQ and Celery workers | fixed |
+| [3161](3161-ioredis-subscriber-stays-deaf.md) | After an outage, a stock ioredis subscriber is deaf for good | fixed |
+| [3163](3163-idle-subscriber-closed-for-others.md) | An idle subscriber is closed for messages that nobody listens to | fixed |
+| [3164](3164-blocked-subscriber-hears-nothing.md) | A RESP3 subscriber hears nothing while it waits in a pop | fixed |
+| [3165](3165-short-patterns-meet-the-limit.md) | 12,400 short patterns meet the limit of 32 MiB | fixed |
+| [3175](3175-an-overwrite-stops-half-done.md) | `import --overwrite` stops half done, at every run | fixed |
+| [3176](3176-an-export-with-a-wide-bound-is-refused.md) | An export with a wide bound cannot be imported | fixed |
+| [3178](3178-full-cluster-refuses-a-capped-xadd.md) | A full cluster refuses an `XADD` that trims | fixed |
+| [3179](3179-xautoclaim-reads-busy-entries.md) | `XAUTOCLAIM` meets the size limit for entries that it leaves | fixed |
+| [4020](4020-member-is-up-before-its-marks-say-so.md) | A mended member is `up` before its marks say so | fixed |
+| [4021](4021-stopping-node-counts-as-up.md) | A node that is stopping counts as `up` | fixed |
+| [4040](4040-a-deep-value-is-exported-and-refused.md) | A value just within JSON's depth is exported, and then refused | fixed |
+| [4041](4041-csv-takes-layout-for-data.md) | A CSV file's layout is taken for data | fixed |
+| [4042](4042-a-string-under-the-shared-types-stops-exports.md) | A string under `harbor:types` makes every export and import fail | fixed |
+| [4100](4100-remove-all-leaves-entries.md) | `remove_all` leaves removed rows in the indexes | fixed |
+| [4102](4102-failed-body-leaks-an-expired-collection.md) | A body that is too large leaks a collection that it found expired | fixed |
+| [4218](4218-line-printed-as-a-file-opens.md) | A line that is printed as a node opens a file may land in it | open |

@@ -9,8 +9,8 @@ use syn::visit::{self, Visit};
 /// A name that begins so goes on from the test above it, and says nothing when it fails alone.
 const CONTINUATIONS: [&str; 12] =
     ["also", "and", "but", "even", "it", "its", "nor", "or", "so", "such", "they", "yet"];
-/// The only documents outside the journal that may link to a bug's file.
-const LISTS_OF_BUGS: [&str; 2] = ["README.md", "docs/known-issues.md"];
+/// The only document outside the journal that may link to a bug's file.
+const LIST_OF_BUGS: &str = "README.md";
 pub const MOST_LINES: usize = 500;
 
 /// Each test in Rust or Python whose name does not stand alone.
@@ -53,7 +53,7 @@ impl Visit<'_> for TestNames {
 pub fn bug_numbers(root: &Path) -> Result<Vec<String>> {
     let mut breaches = Vec::new();
     for (file, text) in sources(root, &["md", "py", "rs", "sh", "toml", "yml"])? {
-        let may_link = !file.ends_with(".md") || LISTS_OF_BUGS.contains(&file.as_str());
+        let may_link = !file.ends_with(".md") || file == LIST_OF_BUGS;
         let leads: &[&str] = if may_link { &["bug ", "bugs "] } else { &["bug ", "bugs ", "bugs/"] };
         for (number, line) in (1..).zip(text.to_lowercase().lines()) {
             if leads.iter().any(|lead| has_number_after(line, lead)) {

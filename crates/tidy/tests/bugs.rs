@@ -1,9 +1,10 @@
-//! The list of bugs, the known issues and the README agree with the bugs' own files.
+//! The list of bugs and the README's known issues agree with the bugs' own files.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const KNOWN_ISSUES: &str = "docs/known-issues.md";
+/// What ends the line of a bug whose file proves that.
+const BEYOND_MENDING: &str = "*No design can mend this.*";
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap().join(name)
@@ -38,35 +39,20 @@ fn every_bug_is_listed_with_its_status() {
     }
 }
 
-fn links_to(text: &str, bug: &str) -> bool {
-    text.contains(&format!("/{bug})"))
-}
-
 #[test]
-fn the_known_issues_are_exactly_the_bugs_that_are_not_fixed() {
-    let page = read(KNOWN_ISSUES);
-    let (open, limits) = page.split_once("\n## What no design can mend\n").unwrap();
+fn the_readme_ends_with_one_line_for_each_bug_that_is_not_fixed() {
+    let readme = read("README.md");
+    let (_, issues) = readme.split_once("\n## Known issues\n").unwrap();
+    assert!(!issues.contains("\n## "), "the known issues come last");
     for (name, status) in bugs() {
-        let is_among = [open, limits].map(|lines| links_to(lines, &name));
-        assert_eq!(is_among, [status == "open", status == "limit"], "{name} is {status}: see {KNOWN_ISSUES}");
+        let lines = issues.lines().filter(|line| line.contains(&format!("](journal/bugs/{name})")));
+        let said =
+            Vec::from_iter(lines.map(|line| if line.ends_with(BEYOND_MENDING) { "limit" } else { "open" }));
+        assert_eq!(said, Vec::from_iter((status != "fixed").then_some(&status)), "see README.md for {name}");
     }
-}
-
-#[test]
-fn the_readme_ends_with_exactly_the_grave_issues_and_counts_the_rest() {
-    let (readme, page) = (read("README.md"), read(KNOWN_ISSUES));
-    let (_, named) = readme.split_once("\n## Known issues\n").unwrap();
-    assert!(!named.contains("\n## "), "the known issues come last");
-    let grave: String = page.split("\n### ").filter(|part| part.starts_with("Wrong answers")).collect();
-    assert!(!grave.is_empty(), "no heading of {KNOWN_ISSUES} begins with `Wrong answers`");
-    let mut rest = 0;
-    for (name, status) in bugs() {
-        let is_grave = links_to(&grave, &name);
-        assert_eq!(links_to(named, &name), is_grave, "README.md names {name} if and only if it is grave");
-        rest += usize::from(status != "fixed" && !is_grave);
-    }
-    let count = format!("({KNOWN_ISSUES}) has {rest} more");
-    assert!(named.contains(&count), "README.md must say `{count}`");
+    let (_, folded) = issues.split_once("<details>").unwrap();
+    let count = format!("<summary>{} more", folded.lines().filter(|line| line.starts_with("- [")).count());
+    assert!(folded.contains(&count), "README.md must say `{count}`");
 }
 
 /// The check of links shows that the heading exists.
