@@ -94,7 +94,7 @@ fn holds_only_without_these(bugs: &[Bug], story: fn(Option<Bug>)) {
 fn damage_at_random(seed: u64, planted: Option<Bug>) {
     let mut rng = Rng::with_seed(seed);
     let mut story = three_stores(seed, SCRUB_MS, [16, 64, 512][rng.usize(..3)], planted);
-    // One that has slept may have missed epochs, and never have been counted for them.
+    // One that has slept, or whose keeper has, may have missed epochs, and never have been counted for them.
     let (mut copies, mut commits, mut wakeful) = (Vec::new(), 1, story.nodes());
     for _ in 0..4 {
         for _ in 0..rng.u32(1..=2) {
@@ -136,6 +136,7 @@ fn damage_at_random(seed: u64, planted: Option<Bug>) {
         commits += 3;
         story.run_for(ms(2 * SCRUB_MS));
         expect_whole(&mut story, &wakeful, through);
+        wakeful.retain(|node| sleeper.is_none() || !sharers.contains(node));
     }
     cut_all_power(&mut story);
     story.wipe_store(NodeId(3 * rng.u16(..3)));
@@ -334,4 +335,19 @@ fn bug_4020_a_member_has_caught_up_only_once_the_next_start_would_not_call_it_da
     story.start(node);
     story.run_for(ms(2000));
     assert!(!status(&story, node).is_damaged);
+}
+
+#[test]
+fn bug_4022_the_own_segments_of_every_member_in_a_store_may_be_spoiled_in_turn() {
+    holds_only_without_these(&[Bug::TrustIndex], |planted| {
+        let mut story = three_stores(0, SCRUB_MS, 64, planted);
+        for node in story.nodes() {
+            let segments =
+                story.save_disk(node).list().into_iter().filter(|file| matches!(file, File::Segment(_)));
+            segments.for_each(|file| story.blank_start(node, file, 64 * ALIGN));
+            story.run_for(ms(SCRUB_MS));
+        }
+        power_cycle(&mut story);
+        story.expect("berth", 1);
+    });
 }

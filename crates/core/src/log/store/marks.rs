@@ -43,7 +43,7 @@ pub(in crate::log) struct LogMarks {
     pub bookmarks: Bookmarks,
     /// And this follows them, from format 32 on.
     #[serde(skip)]
-    durable: Watermark,
+    pub durable: Watermark,
 }
 
 #[derive(Default)]

@@ -6,6 +6,7 @@
 //! however the log grows.
 //!
 //! That reads no mark and no head of a store, by which a start finds the slices. So twice in a period the store is checked too.
+//! And the member's label is written afresh: its own segments may have no batch, so that nothing would read them.
 
 use super::record::Key;
 use super::{FragmentStore, Reading};
@@ -13,6 +14,7 @@ use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::types::Time;
 use crate::types::disk::{ALIGN, OpId, StoreReaders};
+use crate::types::planted::Bug;
 use std::ops::Bound;
 
 #[derive(Default)]
@@ -53,6 +55,7 @@ impl FragmentStore {
         }
         if self.scrub.check_at.take_if(|&mut at| at <= cx.now).is_some() {
             self.sharing.check(cx);
+            self.label_is_due |= !cx.planted(Bug::TrustIndex);
             cx.poll_again(false);
         }
         *self.scrub.check_at.get_or_insert(cx.now + cx.settings.scrub_every / 2)
