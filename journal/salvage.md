@@ -27,6 +27,8 @@ or if it knows a durable epoch that the next recovery did not carry over. The hi
 What such a source says of the log's start is therefore believed only if its last durable epoch is in the history's span of that source's own view.
 A table brings its own history, and is used only if both histories share a view that reaches the table's last epoch. Otherwise it is `apart` ([390](bugs/390-salvage-takes-a-table-of-a-short-branch.md)). Tables are used only if the log is not whole.
 
+Each copy of a store is a source of its own, and [may show views that no directory has](salvage-of-stores.md).
+
 ## When it says "complete"
 A majority of the disks always has k fragments of every acknowledged epoch, so it is tempting to call that proof. But a disk cannot show that it is the newest copy of itself.
 Of three nodes, one missing and one old copy lose a write and show no gap. So it takes what [a cold start](cold-start.md) takes, without sparing one:

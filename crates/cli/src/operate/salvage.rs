@@ -125,10 +125,10 @@ fn sources(salvage: &Salvage) -> String {
     let disks = disks.map(|((path, node), standing)| row(path, node.to_string(), standing));
     let tables = salvage.table_files.iter().zip(&salvage.findings.tables);
     let tables = tables.map(|(path, standing)| row(path, String::new(), standing));
-    let plain =
-        |path: &PathBuf, epochs, note| [&path.display().to_string(), "", "", epochs, note].map(str::to_owned);
-    let stores = salvage.stores.iter().map(|path| plain(path, "", "store"));
-    let empty = salvage.empty.iter().map(|path| plain(path, "none", "empty"));
+    let stores = salvage.stores.iter().zip(&salvage.findings.stores);
+    let stores = stores.map(|(path, standing)| row(path, "store".into(), standing));
+    let empty = salvage.empty.iter();
+    let empty = empty.map(|path| [&path.display().to_string(), "", "", "none", "empty"].map(str::to_owned));
     table(["SOURCE", ">NODE", ">VIEW", "EPOCHS", ""], disks.chain(stores).chain(tables).chain(empty))
 }
 

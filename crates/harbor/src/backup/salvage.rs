@@ -34,7 +34,7 @@ pub struct Salvage {
     pub findings: Findings,
     /// The data directories, each with its node, as [`Findings::disks`] has them.
     pub directories: Vec<(PathBuf, NodeId)>,
-    /// The stores.
+    /// The stores, as [`Findings::stores`] has them.
     pub stores: Vec<PathBuf>,
     /// The files of tables, as [`Findings::tables`] has them.
     pub table_files: Vec<PathBuf>,

@@ -28,8 +28,18 @@ impl<B: Body> World<B> {
 
     /// The cluster file lists every machine. `None` if nothing that is given knows of a cluster that has served.
     pub fn salvage(&self, disks: &[(NodeId, Files)], tables: Vec<SavedTables>) -> Option<Salvaged> {
-        let mut stores = Vec::from_iter(disks.iter().filter_map(|(_, files)| files.1.as_ref()));
-        stores.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        let mut stores = Vec::from_iter(disks.iter().filter_map(|(_, files)| files.1.as_deref()));
+        stores.dedup_by(|one, other| std::ptr::eq(*one, *other));
+        self.salvage_from(disks, &stores, tables)
+    }
+
+    /// The same, with these stores in place of the disks' own.
+    pub fn salvage_from(
+        &self,
+        disks: &[(NodeId, Files)],
+        stores: &[&Files],
+        tables: Vec<SavedTables>,
+    ) -> Option<Salvaged> {
         let kept = |file| if let File::Kept(file) = file { Some(file) } else { None };
         let wreck = Wreck {
             disk_salt: self.setup.settings.disk_salt,

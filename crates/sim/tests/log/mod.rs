@@ -20,6 +20,7 @@ mod spreading;
 mod standbys;
 mod stores;
 mod traps;
+mod wrecks;
 
 use harbor_core::disk::ALIGN;
 use harbor_core::views::Command;

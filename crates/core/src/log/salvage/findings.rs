@@ -10,6 +10,8 @@ pub struct Findings {
     pub members: usize,
     /// For each data directory, in the order given.
     pub disks: Vec<SourcePosition>,
+    /// For each store, in the order given.
+    pub stores: Vec<SourcePosition>,
     /// For each file of tables, in the order given.
     pub tables: Vec<SourcePosition>,
     /// The newest that was used. An epoch is a batch of whole transactions.
@@ -20,7 +22,7 @@ pub struct Findings {
     pub doubts: Vec<Doubt>,
 }
 
-/// How far one data directory, or one file of tables, had got.
+/// How far one data directory, store or file of tables had got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct SourcePosition {

@@ -1,7 +1,7 @@
 //! Getting the data out of a cluster that cannot start: from some of its disks, and from tables that nodes have saved.
 //!
 //! It changes nothing, and no node takes part, so the old cluster keeps its one history.
-//! 1. [`lineage`]: Raft's files say which fragments count.
+//! 1. [`lineage`]: Raft's files say which fragments count. Stores may know of [`unrecorded`] views.
 //! 2. [`survey`]: each disk is read once, and of each epoch as many fragments are kept as rebuild it.
 //! 3. [`replay`]: each shard is brought from its best table, or from nothing, to the last epoch that all can reach.
 //! 4. If there is a gap, 2 and 3 are repeated for the histories of older sources.
@@ -15,6 +15,7 @@ mod lineage;
 mod replay;
 mod stores;
 mod survey;
+mod unrecorded;
 
 pub use findings::{Doubt, Findings, Gap, SourcePosition};
 pub use replay::{LoggedValue, Moment};
@@ -25,7 +26,7 @@ use crate::types::disk::{File, StoreFile};
 use crate::types::messages::Lineage;
 use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
-use crate::types::{Epoch, NodeId, ObjectId, Value, ViewId};
+use crate::types::{Epoch, NodeId, ObjectId, Value};
 use crate::views::saved::SavedLog;
 use lineage::{Chosen, Lines};
 use replay::{Merger, Replayed};
@@ -79,11 +80,15 @@ struct Followed {
     replayed: Replayed,
     /// The nodes whose disks have lost their marks or their stores, and so may have lost their last writes unnoticed.
     unmarked: BTreeSet<NodeId>,
-    /// The most that any disk knows of it.
+    /// The most that any source knows of it.
     progress: Progress,
     disks: Vec<SourcePosition>,
+    stores: Vec<SourcePosition>,
     tables: Vec<SourcePosition>,
 }
+
+/// It is given a disk's place in the [`Wreck`], or a store's, and returns one of its files whole.
+type ReadFile<'a> = &'a mut dyn FnMut(usize, File) -> Result<Vec<u8>, String>;
 
 impl Wreck {
     /// `read` is given a disk's place in `disks`, or a store's in `stores`, and returns one of its files whole.
@@ -115,11 +120,27 @@ impl Wreck {
             }
         }
         let from_tables = self.tables.iter().map(|saved| (&saved.recovery_point, &saved.lineage));
-        let (chosen, expected) = lines.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
-
-        let views = BTreeSet::from_iter(histories.iter().map(|(_, it)| it.point.history.tag().view));
-        let Followed { mut replayed, progress, disks, unmarked, tables } =
-            self.follow(&chosen, None, &lineages, &views, watch, &mut read)?;
+        let (recorded, expected) = lines.choose(from_tables, &self.listed).unzip();
+        let followed = recorded.as_ref().map(|it| self.follow(it, None, &lineages, watch, &mut read));
+        let followed = followed.transpose()?;
+        let mut later = match recorded.as_ref().zip(followed.as_ref()) {
+            Some((_, followed)) if !followed.stores.iter().any(|store| store.is_apart) => Vec::new(),
+            known => self.histories_in_stores(
+                known.map(|(history, it)| (history, it.progress.durable)),
+                None,
+                &mut read,
+            )?,
+        };
+        let is_recorded = later.is_empty();
+        let (chosen, followed) = match later.pop() {
+            None => recorded.zip(followed).ok_or(SalvageError::NoHistory)?,
+            Some(newest) => {
+                drop(followed);
+                let followed = self.follow(&newest, None, &lineages, watch, &mut read)?;
+                (newest, followed)
+            }
+        };
+        let Followed { mut replayed, progress, disks, unmarked, stores, tables } = followed;
 
         histories.retain(|&(disk, _)| !disks[disk].is_apart);
         self.disks
@@ -127,29 +148,53 @@ impl Wreck {
             .zip(&disks)
             .filter(|(_, it)| it.is_apart)
             .for_each(|((_, files), _)| files.clear());
+        self.stores
+            .iter_mut()
+            .zip(&stores)
+            .filter(|(_, it)| it.is_apart)
+            .for_each(|(files, _)| files.clear());
         let mut positions = tables.iter();
         self.tables.retain(|_| positions.next().is_some_and(|position| !position.is_apart));
         let of_tables = (self.tables.iter())
             .map(|it| Chosen { point: it.recovery_point.clone(), lineage: it.lineage.clone() });
-        let older = histories.into_iter().map(|(_, history)| history).chain(of_tables);
-        let older = older.filter(|it| it.point.fits(it.point.members.len()));
-        let older = BTreeMap::from_iter(older.map(|it| (it.point.history.tag().view, it)));
         if !replayed.gaps.is_empty() {
+            // Of two for one view, the last counts.
+            let of_stores =
+                self.histories_in_stores(None, Some(&chosen), &mut read)?.into_iter().chain(later);
+            let older = of_stores.chain(histories.into_iter().map(|(_, history)| history)).chain(of_tables);
+            let older = older.filter(|it| it.point.fits(it.point.members.len()));
+            let older = BTreeMap::from_iter(older.map(|it| (it.point.history.tag().view, it)));
             let mut newer = vec![&chosen];
             for (_, history) in older.range(..chosen.point.history.tag().view).rev() {
                 let parting = newer.iter().filter_map(|it| it.parting_from(&history.point.history)).min();
-                replayed.merge(self.follow(history, parting, &lineages, &views, watch, &mut read)?.replayed);
+                replayed.merge(self.follow(history, parting, &lineages, watch, &mut read)?.replayed);
                 newer.push(history);
             }
         }
 
         let (gaps, last) = (replayed.gaps.clone(), replayed.last);
+        let expected = expected.unwrap_or_else(|| self.listed.iter().copied().collect());
+        // No directory has the last view, however far its store goes.
+        let unmarked =
+            if is_recorded { unmarked } else { self.disks.iter().map(|&(node, _)| node).collect() };
         let mut doubts = self.doubts(&chosen.point, expected, &unmarked, &disks, &progress);
         doubts.extend(
-            disks.iter().chain(&tables).any(|it| it.is_apart || it.is_too_old).then_some(Doubt::OtherBranch),
+            disks
+                .iter()
+                .chain(&stores)
+                .chain(&tables)
+                .any(|it| it.is_apart || it.is_too_old)
+                .then_some(Doubt::OtherBranch),
         );
-        let findings =
-            Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
+        let findings = Findings {
+            members: chosen.point.members.len(),
+            disks,
+            stores,
+            tables,
+            last_epoch: last.0,
+            gaps,
+            doubts,
+        };
         // A forced start has gone over gaps that nothing shows.
         if !findings.gaps.is_empty() && !findings.doubts.contains(&Doubt::Forced) {
             replayed.extend_to_gaps();
@@ -159,25 +204,18 @@ impl Wreck {
         Ok(Salvaged { findings, objects, moments, whole_shards })
     }
 
-    /// `views` are those whose own histories are at hand. Only such a history has all that a disk of its view holds.
     /// A later view has discarded the epochs from the `parting` on.
     fn follow(
         &self,
         chosen: &Chosen,
         parting: Option<Epoch>,
         lineages: &[Option<Lineage>],
-        views: &BTreeSet<ViewId>,
         watch: &mut dyn FnMut(LoggedValue),
-        mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
+        read: ReadFile,
     ) -> Result<Followed, SalvageError> {
         let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
         let mut unmarked = BTreeSet::new();
-        for (store, files) in self.stores.iter().enumerate() {
-            for &file in files {
-                survey
-                    .read_store(file, &read(store, File::Kept(file)).map_err(SalvageError::UnreadableStore)?);
-            }
-        }
+        self.read_stores(read, |store, file, bytes| survey.read_store(store, file, bytes))?;
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             let (mut is_marked, mut bookmarks) = (chosen.point.history.format < MARKED_FROM, Vec::new());
             for &file in files.iter().filter(|file| matches!(file, File::Marks | File::OuterMarks)) {
@@ -198,15 +236,29 @@ impl Wreck {
         survey.finish();
         let mut replay = Merger::new(chosen, survey.progress, &self.tables);
         let tables = Vec::from_iter(self.tables.iter().map(|saved| replay.offer(saved)));
-        let counts = |view| view == chosen.point.history.tag().view || !views.contains(&view);
-        let extents = survey.extents.into_iter().filter_map(|(view, extent)| counts(view).then_some(extent));
+        let stores = Vec::from_iter((0..self.stores.len()).map(|store| survey.position_of_store(store)));
+        let progress = replay.progress;
         Ok(Followed {
-            replayed: replay.run(survey.epochs, extents.collect(), parting, watch),
-            progress: survey.progress,
+            replayed: replay.run(survey.epochs, survey.extents, survey.floor, parting, watch),
+            progress,
             disks,
             unmarked,
+            stores,
             tables,
         })
+    }
+
+    fn read_stores(
+        &self,
+        read: ReadFile,
+        mut take: impl FnMut(usize, StoreFile, &[u8]),
+    ) -> Result<(), SalvageError> {
+        for (store, files) in self.stores.iter().enumerate() {
+            for &file in files {
+                take(store, file, &read(store, File::Kept(file)).map_err(SalvageError::UnreadableStore)?);
+            }
+        }
+        Ok(())
     }
 
     /// A disk cannot show that it is the newest copy of itself. So, as in a cold start, only all of them prove anything.

@@ -23,7 +23,7 @@ const MOST_SHARDS: usize = 1 << 12;
 
 pub(super) struct Merger<'a> {
     chosen: &'a Chosen,
-    progress: Progress,
+    pub progress: Progress,
     shards: Vec<ShardSources<'a>>,
 }
 
@@ -126,11 +126,12 @@ impl<'a> Merger<'a> {
         }
     }
 
-    /// `extents` are those of the [`Survey`](super::survey::Survey).
+    /// `extents` and `floor` are those of the [`Survey`](super::survey::Survey).
     pub fn run(
         mut self,
         mut epochs: BTreeMap<Epoch, Blocks>,
         mut extents: BTreeSet<(Epoch, Epoch)>,
+        floor: Epoch,
         parting: Option<Epoch>,
         watch: &mut dyn FnMut(LoggedValue),
     ) -> Replayed {
@@ -142,7 +143,7 @@ impl<'a> Merger<'a> {
         extents.retain(|&(first, _)| first <= log_start);
         extents.insert((log_start, last));
         let mut base = extents.iter().copied().rfind(is_whole);
-        let (oldest_needed, _) = base.or(extents.first().copied()).expect("one was inserted");
+        let oldest_needed = base.map_or(floor.min(log_start), |(first, _)| first);
         // The last epochs count only as far as they are whole. But a shard that is lost holds no other back.
         let kept =
             Vec::from_iter(self.shards.iter().filter(|sources| log_is_whole || sources.table.is_some()));

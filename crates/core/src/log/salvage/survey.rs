@@ -9,8 +9,8 @@ use crate::log::store::{LogMarks, Remains};
 use crate::types::disk::StoreFile;
 use crate::types::messages::Lineage;
 use crate::types::quorum::marks_only_what_all_hold;
-use crate::types::recovery_point::{Coverage, Progress, ViewTag};
-use crate::types::{Epoch, NodeId, ViewId};
+use crate::types::recovery_point::{Coverage, ENDLESS, Progress, ViewTag};
+use crate::types::{Epoch, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Survey<'a> {
@@ -18,8 +18,10 @@ pub(super) struct Survey<'a> {
     salt: u32,
     /// The most that any disk knows of this history.
     pub progress: Progress,
-    /// For each disk of this history: its view, where it takes the log to start, and the last epoch that it knows to be durable.
-    pub extents: BTreeSet<(ViewId, (Epoch, Epoch))>,
+    /// For each disk and store of this history: where it takes the log to start, and the last epoch that it knows to be durable.
+    pub extents: BTreeSet<(Epoch, Epoch)>,
+    /// The oldest epoch that any source still counts as its log, even if this history has forgotten its view.
+    pub floor: Epoch,
     pub epochs: BTreeMap<Epoch, Blocks>,
     undecoded: BTreeMap<Epoch, Fragments>,
     /// The newest epoch of the last view that each node is known to have had whole.
@@ -34,6 +36,7 @@ impl<'a> Survey<'a> {
             salt,
             progress: chosen.point.progress(),
             extents: BTreeSet::new(),
+            floor: ENDLESS,
             epochs: BTreeMap::new(),
             undecoded: BTreeMap::new(),
             marked: BTreeMap::new(),
@@ -42,9 +45,9 @@ impl<'a> Survey<'a> {
     }
 
     /// Call it before any disk is read.
-    pub fn read_store(&mut self, file: StoreFile, bytes: &[u8]) {
+    pub fn read_store(&mut self, store: usize, file: StoreFile, bytes: &[u8]) {
         let mut stores = std::mem::take(&mut self.stores);
-        stores.read(self.salt, file, bytes, |node, key, batch| _ = self.add_batch(node, key, batch));
+        stores.read(self.salt, store, file, bytes, |node, key, batch| _ = self.add_batch(node, key, batch));
         self.stores = stores;
     }
 
@@ -52,7 +55,7 @@ impl<'a> Survey<'a> {
     pub fn lacks_store(&self, bookmarks: &[Bookmark]) -> bool {
         let last = self.chosen.point.history.tag().view;
         let mut open = bookmarks.iter().filter(|it| it.is_open && it.tenure.view == last);
-        open.any(|it| self.stores.of(it.tenure).and_then(|remains| remains.marked).is_none())
+        open.any(|it| self.stores.copies_of(it.tenure).all(|remains| remains.marked.is_none()))
     }
 
     /// What a majority has had whole may have been acknowledged, so it is missed if it is gone. Returns whether the
@@ -62,7 +65,7 @@ impl<'a> Survey<'a> {
         let point = &self.chosen.point;
         bookmarks.extend(&marks.bookmarks.all);
         let kept = bookmarks.iter().filter(|it| it.is_open).filter_map(|bookmark| {
-            let remains = self.stores.of(bookmark.tenure)?;
+            let remains = self.stores.copies_of(bookmark.tenure).max_by_key(|copy| copy.marked)?;
             Some((node, (remains.tag, remains.marked.filter(|&marked| marked >= bookmark.from)?)))
         });
         for (holder, (_, epoch)) in
@@ -88,17 +91,22 @@ impl<'a> Survey<'a> {
     ) -> Result<SourcePosition, String> {
         let history = &self.chosen.point.history;
         let (mut remains, mut held, mut tags) = (Remains::default(), BTreeSet::new(), BTreeSet::new());
+        let mut newest = None;
         for (segment, pages) in segments {
             for ((tag, epoch), batch) in remains.read(self.salt, node, segment, &pages?)? {
                 tags.insert(tag);
+                newest = newest.max(Some(epoch));
                 held.extend(self.add_batch(node, (tag, epoch), batch).then_some(epoch));
             }
         }
         let (mut progress, mut log_start) = (remains.progress(), history.log_start);
-        for (&bookmark, kept) in bookmarks.iter().filter_map(|it| Some((it, self.stores.of(it.tenure)?))) {
+        for (&bookmark, kept) in
+            bookmarks.iter().filter_map(|it| Some((it, self.stores.contemporary_of(*it)?)))
+        {
             let counts =
                 |&epoch: &Epoch| history.view_span_of(epoch).is_some_and(|span| span.tag == kept.tag);
-            held.extend(kept.held_by(node, bookmark).filter(counts));
+            let copies = self.stores.copies_of(bookmark.tenure);
+            held.extend(copies.flat_map(|copy| copy.held_by(node, bookmark)).filter(counts));
             tags.insert(kept.tag);
             progress.merge(kept.progress);
         }
@@ -110,7 +118,12 @@ impl<'a> Survey<'a> {
         let is_apart = self.chosen.is_apart(&lineage.unwrap_or_default(), progress, &tags);
         if !is_apart && self.chosen.has_all_of(progress) {
             self.progress.merge(progress);
-            self.extents.insert((progress.view, (progress.log_start, progress.durable)));
+        }
+        // What its own segments count as the log stays a log, whatever its store has come to.
+        let own = remains.progress();
+        if !is_apart && newest >= Some(own.log_start) {
+            self.extents.extend(self.chosen.has_all_of(own).then_some((own.log_start, own.durable)));
+            self.lower_floor(own);
         }
         if progress.log_id == history.log_id {
             log_start = log_start.max(progress.log_start);
@@ -124,21 +137,46 @@ impl<'a> Survey<'a> {
             was_emptied: !has_log || !is_apart && coverage != Some(Coverage::Complete),
             lacks_store: self.lacks_store(bookmarks)
                 || coverage != Some(Coverage::Complete)
-                    && bookmarks.iter().any(|it| it.newest.is_some() && self.stores.of(it.tenure).is_none()),
+                    && bookmarks
+                        .iter()
+                        .any(|it| it.newest.is_some() && self.stores.copies_of(it.tenure).next().is_none()),
             is_apart,
             is_too_old: !is_apart && self.chosen.is_too_old(progress),
         })
     }
 
+    pub fn position_of_store(&self, store: usize) -> SourcePosition {
+        let tenures = || self.stores.in_store(store);
+        let ours = tenures().filter(|it| !it.is_apart_from(self.chosen)).filter_map(|it| it.epochs());
+        let newest = tenures().filter(|it| it.epochs().is_some()).max_by_key(|it| it.tag.view);
+        let is_apart = tenures().any(|it| it.is_apart_from(self.chosen));
+        SourcePosition {
+            view: newest.map_or(0, |it| it.tag.view.0),
+            epochs: ours.map(|(first, last)| (first.0, last.0)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))),
+            was_emptied: false,
+            lacks_store: false,
+            is_apart,
+            is_too_old: !is_apart && newest.is_some_and(|it| self.chosen.is_too_old(it.progress)),
+        }
+    }
+
     /// Call it once all disks are read.
     pub fn finish(&mut self) {
+        let kept = self.stores.all().filter(|it| !it.is_apart_from(self.chosen));
+        Vec::from_iter(kept.map(|it| it.progress)).into_iter().for_each(|seen| self.lower_floor(seen));
         for progress in Vec::from_iter(self.trimmed_by_keepers()) {
             self.progress.merge(progress);
-            self.extents.insert((progress.view, (progress.log_start, progress.durable)));
+            self.extents.insert((progress.log_start, progress.durable));
         }
         for (epoch, mut fragments) in std::mem::take(&mut self.undecoded) {
             fragments.close();
             self.add(epoch, fragments);
+        }
+    }
+
+    fn lower_floor(&mut self, seen: Progress) {
+        if seen.log_id == self.chosen.point.history.log_id {
+            self.floor = self.floor.min(seen.log_start);
         }
     }
 
