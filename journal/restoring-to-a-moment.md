@@ -22,7 +22,7 @@ The price is that a backup cannot follow just one prefix: a part of a collection
 ## The archive
 **A directory, and not one file beside the backup.** With one pair of files, a gap or the next night would have had to replace the history. And the changes must go on while a full backup is taken, or a slow one would outlast what the feed keeps.
 
-**A cut file and a killed follower look alike,** if a file only grows. So its first sector says how many bytes count, and is written after they are synced. More bytes are a killed follower's, and fewer are damage. That sector also says whether a next file was begun, so a lost last file shows.
+**A cut file and a killed follower look alike,** if a file only grows. So its first sector says how many bytes count, and is written after they are synced. More bytes are a killed follower's, and fewer are damage. [A lost file shows by the names beside it](archives-by-position.md).
 
 **A quiet cluster gives no sign of the time.** To know that it lacks nothing before noon, the command asks for the present position every 5 s, and notes the time once it has come that far. A later moment is refused, where the latest state would have been a guess.
 

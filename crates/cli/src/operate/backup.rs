@@ -29,7 +29,7 @@ pub struct BackupArgs {
     /// Take a full backup so often [default: a day]
     #[arg(long, value_name = "SECONDS", requires = "follow")]
     full_every_s: Option<NonZeroU32>,
-    /// Keep so many full backups, and the changes since the oldest [default: all]
+    /// Keep so many of those, and all that has come since the oldest [default: all]
     #[arg(long, value_name = "COUNT", requires = "follow")]
     keep: Option<NonZeroUsize>,
     /// Have the cluster keep no more changes for --follow
@@ -140,16 +140,38 @@ fn follow(cluster_dir: &Dir, archive: &Path, how: Following) -> Result<()> {
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
     let Some(file) = &args.file else { return abort(&args.dir) };
-    if file.is_dir() && args.check && args.to.is_none() && args.prefix.is_none() {
-        let spans = Archive::open(file)?.verify()?;
+    let archive = file.is_dir().then(|| Archive::open(file)).transpose()?;
+    let is_latest = args.to.is_none_or(|point| point == RestorePoint::Latest);
+    if let Some(full) = archive.as_ref().filter(|_| is_latest).and_then(Archive::may_lack_changes_after) {
+        eprintln!(
+            "No changes follow the full backup at {full}. The earlier release that took it was stopped just then, or a file is missing."
+        );
+    }
+    if let Some(archive) = &archive
+        && args.check
+        && args.to.is_none()
+        && args.prefix.is_none()
+    {
+        let spans = archive.verify()?;
         println!("{} is intact, and has every state", file.display());
         return spans
             .iter()
             .try_for_each(|span| show(format_args!("  from {} to {}", span.start(), span.end())));
     }
     // The whole file first: damage at its end must not leave half of it in the cluster.
-    let whole = if file.is_dir() {
-        Excerpt::of_archive(&Archive::open(file)?, args.to.unwrap_or(RestorePoint::Latest))?
+    let whole = if let Some(archive) = &archive {
+        let mut state = Excerpt::of_archive(archive, args.to.unwrap_or(RestorePoint::Latest))?;
+        // The archive may have gone on since this command was cut short, and with no flag it can only finish what it has begun.
+        if is_latest && !(args.check || args.exact || args.overwrite) {
+            let cluster = super::open(&args.dir)?;
+            let begun = cluster
+                .block_on(backup::unfinished_latest(cluster.client()))
+                .context("nothing was written")?;
+            state = begun
+                .and_then(|it| Excerpt::of_archive(archive, RestorePoint::Position(it)).ok())
+                .unwrap_or(state);
+        }
+        state
     } else {
         ensure!(
             args.to.is_none(),
@@ -178,14 +200,15 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     println!("Restored {described}.");
     if args.prefix.is_some() {
         println!("No key with another prefix was changed.");
-    } else if restored.kept_keys > 0 {
+    }
+    if restored.kept_keys > 0 {
         println!(
             "Kept {} that the backup lacks, so the cluster now holds a mix of two states: an index may disagree with its \
              records. For exactly the backup's state, restore with --exact, which deletes what was kept.",
             count(restored.kept_keys, "key")
         );
     } else if args.overwrite {
-        println!("Kept no other key.");
+        println!("Kept no other key{}.", if args.prefix.is_some() { " with this prefix" } else { "" });
     }
     Ok(())
 }

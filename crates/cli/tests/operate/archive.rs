@@ -5,10 +5,10 @@ use std::fs;
 use std::process::{Child, Stdio};
 use std::time::{Duration, SystemTime};
 
-struct Follower(Child);
+pub struct Follower(Child);
 
 impl Follower {
-    fn start(cluster: &Cluster, archive: &str) -> Follower {
+    pub fn start(cluster: &Cluster, archive: &str) -> Follower {
         Follower(
             cluster.command(&format!("backup {archive} --follow")).stdout(Stdio::null()).spawn().unwrap(),
         )
@@ -23,14 +23,14 @@ impl Drop for Follower {
 }
 
 /// No commit has this millisecond.
-fn now() -> u128 {
+pub fn now() -> u128 {
     std::thread::sleep(Duration::from_millis(2));
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis();
     std::thread::sleep(Duration::from_millis(2));
     now
 }
 
-fn await_state(cluster: &Cluster, archive: &str, to: &str) {
+pub fn await_state(cluster: &Cluster, archive: &str, to: &str) {
     eventually(|| {
         let output = cluster.command(&format!("restore {archive} --check --to {to}")).output().unwrap();
         expect(output.status.success(), || String::from_utf8_lossy(&output.stderr).into())
@@ -89,7 +89,8 @@ fn a_follower_outlasts_kills_and_a_bad_job_is_undone_for_one_prefix_or_for_all()
     let mut files = fs::read_dir(&archive).unwrap().map(|entry| entry.unwrap().path());
     let changes = files.find(|path| path.extension().unwrap() == "changes").unwrap();
     let whole = fs::read(&changes).unwrap();
-    let damaged = [&whole[..600], &[!whole[600]], &whole[601..]].concat();
+    let damaged =
+        [&whole[..whole.len() / 2], &[!whole[whole.len() / 2]], &whole[whole.len() / 2 + 1..]].concat();
     for (bytes, words) in [(&whole[..whole.len() / 2], "is cut short"), (&damaged, "is damaged")] {
         fs::write(&changes, bytes).unwrap();
         for line in ["restore {} --check", "restore {} --exact", "backup {} --follow"] {

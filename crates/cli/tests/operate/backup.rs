@@ -1,5 +1,6 @@
 //! Backups taken under load, and restored elsewhere.
 
+use crate::archive::{Follower, await_state, now};
 use crate::support::{Bank, Cluster, connect, eventually, expect, signal};
 use rustix::process::Signal;
 use std::io::{self, Read};
@@ -295,6 +296,22 @@ fn a_salvage_does_not_take_half_a_restore_for_a_whole_state() {
     let said = String::from_utf8_lossy(&output.stdout);
     assert!(said.contains("Writes are lost") && said.contains("A restore had not ended"), "{said}");
     assert!(!output.status.success());
+}
+
+#[test]
+fn bug_3169_a_restore_of_the_latest_state_is_finished_though_the_archive_has_gone_on() {
+    let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 1"));
+    let archive = source.scratch("archive");
+    load_ships(&source);
+    let _follower = Follower::start(&source, &archive);
+    await_state(&source, &archive, "latest");
+    let objects = || target.json("status")["objects"].as_u64().unwrap();
+    let mut restore = run_until(&target, &format!("restore {archive}"), || objects() > 5);
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    source.redis::<()>(0, "SET berth Aurora").unwrap();
+    await_state(&source, &archive, &now().to_string());
+    target.run(&format!("restore {archive}"));
+    expect_ships(&target, 0);
 }
 
 #[test]

@@ -151,8 +151,8 @@ pub(super) fn is_ancient(epoch: Epoch, open: Epoch) -> bool {
     open.0.saturating_sub(epoch.0) >> (EPOCH_BITS - 1) > 0
 }
 
-/// The commits of these pieces, in their order. They must be all the pieces of their epochs.
-pub(super) fn commits_in(feed: &Feed, pieces: &[Value], through: Epoch) -> Vec<NotedCommit> {
+/// The commits of these pieces, in their order. They must be all the pieces of their epochs. `opening` is the view's first.
+pub(super) fn commits_in(feed: &Feed, opening: Epoch, pieces: &[Value], through: Epoch) -> Vec<NotedCommit> {
     let headed = pieces.iter().filter_map(|piece| Some((PieceHead::of(piece)?, &piece[HEAD_BYTES..])));
     let mut pieces = Vec::from_iter(headed.filter(|(head, _)| head.epoch <= through));
     pieces.sort_unstable_by_key(|&(head, _)| head);
@@ -170,9 +170,9 @@ pub(super) fn commits_in(feed: &Feed, pieces: &[Value], through: Epoch) -> Vec<N
         // It is stable, so cells break ties.
         stamped.sort_by_key(|&(stamp, ..)| stamp);
         let (epoch, count) = (of_epoch[0].0.epoch, stamped.len() as u32);
+        let end = feed.end_of(epoch, opening);
         commits.extend(stamped.into_iter().zip(1..).map(|((_, date, notes), behind)| {
             // The reader of an epoch's last commit needs nothing more of it, though it may be dropped.
-            let end = feed.end_of(epoch);
             let position = if behind == count { end } else { FeedPosition { epoch, commits: behind, ..end } };
             NotedCommit { position, date, notes }
         }));
@@ -199,7 +199,7 @@ mod tests {
         assert_eq!(BTreeSet::from_iter(pieces.iter().map(|piece| piece.0)).len(), 6);
         assert!(pieces.iter().all(|(id, piece)| id.is_piece() && piece.len() <= MAX_OBJECT_BYTES));
         let pieces = Vec::from_iter(pieces.into_iter().rev().map(|(_, piece)| piece));
-        let commits = commits_in(&Feed::default(), &pieces, Epoch(7));
+        let commits = commits_in(&Feed::default(), Epoch(1), &pieces, Epoch(7));
         assert!(commits.iter().map(|commit| commit.notes.clone()).eq((0..4).map(notes)));
         let places = Vec::from_iter(commits.iter().map(|it| (it.position.epoch.0, it.position.commits)));
         assert_eq!(places, [(7, 1), (7, 2), (7, 3), (8, 0)]);

@@ -3,12 +3,14 @@
 //! The core reads no value, so the driver [describes](Describer) a record's writes in *notes*. `log/feed/` keeps them.
 
 use super::client::{MAX_RECORD_BYTES, Objects};
-use super::ids::{Epoch, Incarnation, LARGEST_COUNT, ObjectId, Value};
+use super::ids::{Epoch, Incarnation, ObjectId, Value};
 use super::patch::{Patch, as_bytes};
+use super::position::Starts;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::fmt;
 use std::time::Duration;
+
+pub use super::position::{FeedPosition, FeedPosition31};
 
 /// The most prefixes that may be watched, and the longest of them. Every node stores them with each view.
 pub const MAX_PREFIXES: usize = 64;
@@ -43,6 +45,7 @@ pub struct Feed {
     pub(crate) off_since: Option<Epoch>,
     /// The cluster's id. Whatever may lose a commit makes a new cluster.
     pub(crate) era: Incarnation,
+    pub(crate) starts: Starts,
 }
 
 /// The feed in the state that the nodes agree on.
@@ -52,15 +55,6 @@ pub(crate) struct FeedOrders {
     pub revision: u64,
     pub policy: FeedPolicy,
     pub in_view: Feed,
-}
-
-/// A place in the feed, between two commits. Those of one cluster are in the order of the commits, and so are their texts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FeedPosition {
-    pub(crate) era: Incarnation,
-    /// All earlier epochs are behind it, and so many commits of this one.
-    pub(crate) epoch: Epoch,
-    pub(crate) commits: u32,
 }
 
 /// What a note is about.
@@ -116,6 +110,8 @@ pub enum FeedPage {
     Commits {
         commits: Vec<NotedCommit>,
         next: FeedPosition,
+        /// When the hub answered, by the clock that dates its commits.
+        date: i64,
     },
     Refused(FeedRefusal),
 }
@@ -212,8 +208,14 @@ impl Feed {
         self.since.iter().find(|(prefix, _)| prefix == watched).map(|&(_, epoch)| epoch)
     }
 
-    pub(crate) fn end_of(&self, epoch: Epoch) -> FeedPosition {
-        FeedPosition { era: self.era, epoch: epoch.next(), commits: 0 }
+    /// `opening` is the view's first epoch, or any later one up to this.
+    pub(crate) fn end_of(&self, epoch: Epoch, opening: Epoch) -> FeedPosition {
+        FeedPosition {
+            era: self.era,
+            epoch: epoch.next(),
+            commits: 0,
+            start: self.starts.name_of(epoch, opening),
+        }
     }
 }
 
@@ -234,7 +236,7 @@ impl FeedOrders {
     }
 
     /// `opened` is the first epoch of the view that ends, if that has had a recovery point.
-    pub fn begin_view(&mut self, era: Incarnation, opened: Option<Epoch>) {
+    pub fn begin_view(&mut self, era: Incarnation, opened: Option<Epoch>, starts: Starts) {
         let kept = self.in_view.policy.prefixes.intersection(&self.policy.prefixes);
         let since = kept.filter_map(|it| Some((it.clone(), self.in_view.since(it).or(opened)?))).collect();
         let keeps_patches = self.in_view.policy.has_patches() && self.policy.has_patches();
@@ -249,6 +251,7 @@ impl FeedOrders {
             patches_since,
             off_since,
             era,
+            starts,
         };
     }
 }
@@ -348,52 +351,9 @@ impl FeedTopic {
     }
 }
 
-impl FeedPosition {
-    pub fn is_of_same_cluster(self, other: FeedPosition) -> bool {
-        self.era == other.era
-    }
-}
-
-impl fmt::Display for FeedPosition {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:016x}-{:012x}-{:06x}", self.era.0, self.epoch.0, self.commits)
-    }
-}
-
-impl std::str::FromStr for FeedPosition {
-    type Err = String;
-
-    /// Only the very text that it was shown as: one that was cut short would be another position.
-    fn from_str(text: &str) -> Result<FeedPosition, String> {
-        let parse = |text: &str| {
-            let mut numbers = text.split('-').map(|part| u64::from_str_radix(part, 16).ok());
-            let era = Incarnation(numbers.next()??);
-            let epoch = Epoch(numbers.next()?.filter(|&epoch| epoch <= LARGEST_COUNT)?);
-            let position = FeedPosition { era, epoch, commits: numbers.next()??.try_into().ok()? };
-            Some(position).filter(|position| position.to_string().eq_ignore_ascii_case(text))
-        };
-        parse(text.trim_start_matches('\u{feff}').trim()).ok_or_else(|| {
-            let (shown, example) =
-                (String::from_iter(text.chars().take(60)), "5f0c3a9e7b21d486-00000001a2b3-000000");
-            format!("{shown:?} is no position in the feed, which looks like {example}")
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_position_is_read_only_from_its_whole_text() {
-        let position = FeedPosition { era: Incarnation(u64::MAX - 5), epoch: Epoch(0x1230), commits: 0x70 };
-        let text = position.to_string();
-        assert_eq!(format!("\u{feff}{}\r\n", text.to_uppercase()).parse(), Ok(position));
-        for len in 0..text.len() {
-            assert!(text[..len].parse::<FeedPosition>().is_err());
-        }
-        assert!(format!("{text}-0").parse::<FeedPosition>().is_err());
-    }
 
     #[test]
     fn a_prefix_starts_with_the_first_view_that_opens_and_again_after_a_break() {
@@ -401,7 +361,7 @@ mod tests {
         let mut order = |revision, prefixes: &[&str], opened: Option<u64>| {
             let prefixes = prefixes.iter().map(|prefix| prefix.as_bytes().into()).collect();
             orders.take(revision, FeedPolicy { prefixes, ..FeedPolicy::default() });
-            orders.begin_view(Incarnation(1), opened.map(Epoch));
+            orders.begin_view(Incarnation(1), opened.map(Epoch), Starts::default());
             orders.in_view.start_of(&FeedTopic::Names(b"berth:7"[..].into()), Epoch(100)).map(|epoch| epoch.0)
         };
         assert_eq!(order(1, &["berth:"], Some(5)), Some(100));

@@ -17,6 +17,7 @@ pub(crate) mod packet;
 pub mod patch;
 pub(crate) mod path;
 pub mod planted;
+mod position;
 pub(crate) mod prefetch;
 pub mod quorum;
 mod rare;

@@ -18,13 +18,15 @@ pub(crate) const FINISHED: Key = Key { name: b"last finished restore", hidden: t
 pub(crate) const TAKEN: Key = Key { name: b"backups taken", hidden: true };
 /// Names keys that the unfinished restore has been given, and has yet to write.
 pub(crate) const HELD_BACK: Key = Key { name: b"held back", hidden: true };
+/// What the unfinished restore, or the last, is [of](crate::backup::subject).
+pub(crate) const SUBJECT: Key = Key { name: b"subject of the restore", hidden: true };
 /// The [sighting](super::sighting) that stands for all those by other clocks.
 pub(crate) const FIRST_SIGHTING: Key = Key { name: b"first sighting", hidden: true };
 /// The [time](crate::encoding::keys::FlushTime) of the last flush that was begun.
 pub(super) const LAST_FLUSH: Key = Key { name: b"last flush", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 9] =
-    [MARKER, HELD_BACK, RESTORED, FINISHED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING, LAST_FLUSH];
+pub(crate) const OWN_KEYS: [Key; 10] =
+    [MARKER, HELD_BACK, SUBJECT, RESTORED, FINISHED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING, LAST_FLUSH];
 
 /// The keys of database 0, the parts of their collections, and the library's receipts.
 fn is_for_guests(key: Key) -> bool {

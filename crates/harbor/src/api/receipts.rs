@@ -219,7 +219,7 @@ fn encode(stamped: &[(Receipt, Stamp)]) -> Vec<u8> {
 }
 
 /// Writes any key. A list of an earlier format may outgrow its object as it is dated, and then spills.
-pub(super) fn write_spilling(tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
+pub(crate) fn write_spilling(tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
     match (tx.write(key, Some((envelope, value))), ReceiptList::at(key)) {
         (Err(Error::Failed(Failure::TooLarge)), Some(list)) => {
             list.write_or_spill(tx, &mut list.decode(value)?)

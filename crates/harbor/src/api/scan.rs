@@ -57,7 +57,8 @@ pub struct Snapshot {
     prefix: Vec<u8>,
     next: Option<Scan>,
     listing: Listing,
-    position: Option<FeedPosition>,
+    /// With the date of its first page, by its hub's clock.
+    position: Option<(FeedPosition, i64)>,
     /// The first page, if it was read for the position.
     ahead: Option<Vec<Entry>>,
 }
@@ -313,6 +314,10 @@ impl Snapshot {
 
     /// Its place in the [feed](crate::feed): it has every commit up to there, and none after. This blocks if no page has come yet.
     pub fn position(&mut self) -> Result<FeedPosition> {
+        self.dated_position().map(|(position, _)| position)
+    }
+
+    pub(crate) fn dated_position(&mut self) -> Result<(FeedPosition, i64)> {
         if self.position.is_none() {
             self.ahead = self.next().transpose()?;
         }
@@ -334,8 +339,8 @@ impl Snapshot {
             _ => self.harbor.page(scan, count, self.listing),
         };
         Some(page.and_then(|page| {
-            if let Some(&FeedPage::Commits { next, .. }) = page.feed.as_deref() {
-                self.position = Some(next);
+            if let Some(&FeedPage::Commits { next, date, .. }) = page.feed.as_deref() {
+                self.position.get_or_insert((next, date));
             }
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
             let mut entries =

@@ -7,11 +7,12 @@
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 //! Full disks refuse its data, but not its end.
 
-use super::existing::{RestoreMode, clear, clear_prefix, count_live, stored_pages};
+use super::existing::{RestoreMode, clear, clear_prefix, count_live, pages_within, stored_pages};
 use super::file::Contents;
 use super::held_back;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
+use super::subject::Subject;
 use super::taken;
 use crate::api::ageing::undated;
 use crate::api::own_keys::{FINISHED, FIRST_SIGHTING, OWN_KEYS, RESTORED, TAKEN};
@@ -24,7 +25,7 @@ use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{REDIS_SCRIPTS, unless_spoiled};
-use crate::encoding::marker::{Marker, Phase, Wall};
+use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
 use harbor_core::client::{Failure, Mode};
@@ -136,19 +137,16 @@ pub(crate) fn withheld(entry: &Entry) -> Entry {
 impl Attempt {
     /// Shuts clients out, of all keys or of the prefix. An unfinished attempt at the same backup goes on, unless only one of the two deletes keys.
     ///
-    /// A backup of one prefix takes the place of no other, whose keys it would leave half written.
+    /// A backup of one prefix takes the place of none with other keys, which it would leave half written.
     pub fn begin(
         harbor: &Harbor,
-        (backup, prefix): (u64, Option<&[u8]>),
+        (backup, subject): (u64, &Subject),
         mode: RestoreMode,
         order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
         refuse_in_guest(harbor)?;
-        let wall = prefix.map(Wall::around);
-        let claim = move |tx: &mut Tx| match read_marker(tx)? {
-            Some(other) if wall.is_some() && other.backup != backup => Ok(Err(Obstacle::AnotherRestore)),
-            _ => claim(tx, (backup, wall), mode, order),
-        };
+        let (prefix, subject) = (subject.prefix.as_deref(), subject.clone());
+        let claim = move |tx: &mut Tx| claim(tx, (backup, &subject), mode, order);
         let salt = match Marker::transaction(harbor, Mode::Write).bringing_data().run(claim)? {
             Ok(salt) => salt,
             Err(obstacle) => return Ok(Err(obstacle)),
@@ -270,9 +268,12 @@ impl Attempt {
         })
     }
 
-    /// How many of the user's keys the cluster holds, that have not expired at that Unix time.
+    /// How many of the user's keys the cluster holds, with the backup's prefix, that have not expired at that Unix time.
     pub fn count_live(self, harbor: &Harbor, time: i64) -> Result<u64> {
-        let count = count_live(stored_pages(harbor), time)?;
+        let count = match Subject::unfinished(harbor)?.and_then(|subject| subject.prefix) {
+            Some(prefix) => count_live(pages_within(harbor, &prefix), time)?,
+            None => count_live(stored_pages(harbor), time)?,
+        };
         Marker::transaction(harbor, Mode::Read).run(move |tx| Marker::loading(tx, self.salt).map(|_| count))
     }
 
@@ -297,26 +298,26 @@ impl Attempt {
 /// Writes the marker of a new attempt, unless the unfinished one is to go on. Returns the salt of either.
 fn claim(
     tx: &mut Tx,
-    (backup, wall): (u64, Option<Wall>),
+    (backup, subject): (u64, &Subject),
     mode: RestoreMode,
     order: RestoreOrder,
 ) -> Result<Result<u64, Obstacle>> {
     let (found, is_exact) = (read_marker(tx)?, mode == RestoreMode::Exact);
     let clears = |marker: Marker| matches!(marker.phase, Phase::ClosingToClear | Phase::Clearing);
+    let earlier = found.map(|marker| Subject::of(tx, marker)).transpose()?;
+    let has_same_keys = earlier.is_none_or(|earlier| earlier.prefix == subject.prefix);
+    let is_same = |it: Marker| it.backup == backup && has_same_keys;
     match found.filter(|_| mode == RestoreMode::IntoEmpty) {
-        Some(other) if other.backup != backup => return Ok(Err(Obstacle::AnotherRestore)),
+        _ if subject.prefix.is_some() && !has_same_keys => return Ok(Err(Obstacle::AnotherRestore)),
+        Some(other) if !is_same(other) => return Ok(Err(Obstacle::AnotherRestore)),
         Some(same) if clears(same) => return Ok(Err(Obstacle::Keys)),
         _ => {}
     }
     let is_new = order.take(tx, found.is_some())?.is_new;
     // A marker that is loading does not say whether the cluster was cleared first. So an exact restore begins anew,
     // unless its own order wrote that marker, and this is a copy of that order.
-    let goes_on = |it: Marker| {
-        it.backup == backup
-            && it.wall.is_none_or(|its| Some(its) == wall)
-            && it.phase != Phase::Aborting
-            && (clears(it) == is_exact || !is_new)
-    };
+    let goes_on =
+        |it: Marker| is_same(it) && it.phase != Phase::Aborting && (clears(it) == is_exact || !is_new);
     let (closing, replacing) =
         if is_exact { (Phase::ClosingToClear, Phase::Clearing) } else { (Phase::Closing, Phase::Replacing) };
     let phase = match found {
@@ -326,8 +327,9 @@ fn claim(
         Some(other) if matches!(other.phase, Phase::Closing | Phase::ClosingToClear) => closing,
         Some(other) => other.end_loading(tx).map(|()| replacing)?,
     };
-    let wall = wall.filter(|_| phase == closing);
-    Marker { backup, salt: tx.random().max(1), phase, time: 0, wall }.write(tx).map(|marker| Ok(marker.salt))
+    let wall = subject.wall().filter(|_| phase == closing);
+    let marker = Marker { backup, salt: tx.random().max(1), phase, time: 0, wall }.write(tx)?;
+    subject.write(tx, marker).map(|()| Ok(marker.salt))
 }
 
 /// Only the backup counts. How much of the present data it would replace is not known until it has.
@@ -365,9 +367,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let node = Harbor::open(dir.path()).unwrap();
         // Nothing is swept during a restore.
-        let attempt = Attempt::begin(&node, (1, None), RestoreMode::IntoEmpty, RestoreOrder::new(None))
-            .unwrap()
-            .unwrap();
+        let attempt =
+            Attempt::begin(&node, (1, &Default::default()), RestoreMode::IntoEmpty, RestoreOrder::new(None))
+                .unwrap()
+                .unwrap();
         let envelope = Envelope { expires: Some(1), ..Envelope::default() };
         let lease = Entry { key: "lease".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![lease]).unwrap();
@@ -384,9 +387,10 @@ mod tests {
         let mut root = take_roots(&mut node.admin().backup().flat_map(Result::unwrap).collect()).remove(0);
         root.envelope.expires = Some(1 << 50);
         node.atomically(|tx| tx.set_raw("ships", "new")).unwrap();
-        let attempt = Attempt::begin(&node, (1, None), RestoreMode::Overwrite, RestoreOrder::new(None))
-            .unwrap()
-            .unwrap();
+        let attempt =
+            Attempt::begin(&node, (1, &Default::default()), RestoreMode::Overwrite, RestoreOrder::new(None))
+                .unwrap()
+                .unwrap();
         for now in [1 << 51, 1 << 49] {
             let root = root.clone();
             let written = Marker::transaction(&node, Mode::Read).run(move |tx| {

@@ -7,6 +7,7 @@ use super::file::{Contents, Reader, check_rereadable, milestone_of, verify};
 use super::format::Milestone;
 use super::save::encode;
 use super::selection::KeySelection;
+use super::subject::Subject;
 use crate::api::Entry;
 use crate::encoding::database::Database;
 use crate::encoding::keys::Key;
@@ -25,7 +26,7 @@ pub struct Excerpt {
     _unnamed: Option<File>,
     contents: Contents,
     milestone: Option<Milestone>,
-    prefix: Option<Vec<u8>>,
+    subject: Subject,
 }
 
 impl Excerpt {
@@ -34,26 +35,35 @@ impl Excerpt {
         let path = file.as_ref().to_owned();
         let contents = verify(&path)?;
         let milestone = check_rereadable(&path).ok().map(|()| milestone_of(&path)).transpose()?.flatten();
-        Ok(Excerpt { path, _unnamed: None, contents, milestone, prefix: None })
+        Ok(Excerpt { path, _unnamed: None, contents, milestone, subject: Subject::default() })
     }
 
     /// All of the state at that point.
     pub fn of_archive(archive: &Archive, point: RestorePoint) -> Result<Excerpt> {
-        Excerpt::written_by(|sink| archive.write_state(point, sink).map(drop))
+        let mut state = Excerpt::written_by(|sink| archive.write_state(point, sink).map(drop))?;
+        state.subject.latest =
+            state.milestone.map(|it| it.position).filter(|_| point == RestorePoint::Latest);
+        Ok(state)
     }
 
     /// Only the keys of database 0 that begin with `prefix`. It has no tokens and no scripts.
+    ///
+    /// Of two prefixes the longer counts, and it fails unless that begins with the other.
     pub fn only(self, prefix: impl AsRef<[u8]>) -> Result<Excerpt> {
         check_rereadable(&self.path)?;
-        let prefix = prefix.as_ref();
+        let prefix = match (self.subject.prefix.as_deref().unwrap_or_default(), prefix.as_ref()) {
+            (longer, shorter) | (shorter, longer) if longer.starts_with(shorter) => longer,
+            (earlier, later) => {
+                let [earlier, later] = [earlier, later].map(|prefix| prefix.escape_ascii());
+                return Err(Error::Backup(format!("an excerpt of \"{earlier}\" has nothing of \"{later}\"")));
+            }
+        };
         let is_wanted = |key: Key| key.is_in(Database::SHARED) && key.name.starts_with(prefix);
         let mut selection = KeySelection::default();
         let pages = selection.take(&|| self.pages(), is_wanted)?.chain([Ok(selection.garbage_list())]);
         let only = Excerpt::written_by(|sink| encode(None, pages, sink).map(drop))?;
-        // Of two prefixes, the longer counts.
-        let prefix =
-            self.prefix.clone().filter(|earlier| earlier.starts_with(prefix)).unwrap_or(prefix.into());
-        Ok(Excerpt { milestone: self.milestone, prefix: Some(prefix), ..only })
+        let subject = Subject { prefix: Some(prefix.into()), ..self.subject };
+        Ok(Excerpt { milestone: self.milestone, subject, ..only })
     }
 
     pub fn contents(&self) -> Contents {
@@ -69,8 +79,8 @@ impl Excerpt {
         &self.path
     }
 
-    pub(crate) fn prefix(&self) -> Option<&[u8]> {
-        self.prefix.as_deref()
+    pub(crate) fn subject(&self) -> &Subject {
+        &self.subject
     }
 
     /// They end with an error if the file has been replaced since it was checked.

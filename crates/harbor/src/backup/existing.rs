@@ -2,13 +2,14 @@
 
 use super::orphans::delete_orphans;
 use crate::api::own_keys::{OWN_KEYS, RESTORED};
-use crate::api::receipts::holds_receipts;
+use crate::api::receipts::{holds_receipts, withhold, write_spilling};
 use crate::api::restore_check::read_marker;
 use crate::api::scan::Listing;
 use crate::api::{Entry, Harbor, Page, in_batches};
+use crate::body::Tx;
 use crate::encoding::database::Database;
 use crate::encoding::envelope::Kind;
-use crate::encoding::keys::Key;
+use crate::encoding::keys::{Key, unless_spoiled};
 use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
 use crate::tree::PartId;
@@ -51,6 +52,14 @@ pub(super) fn stored_pages(harbor: &Harbor) -> impl Iterator<Item = Result<Vec<E
     walk(|cursor| harbor.live_page(cursor, PAGE, Listing::Everything))
 }
 
+/// The same, for the keys of database 0 with a prefix.
+pub(super) fn pages_within(harbor: &Harbor, prefix: &[u8]) -> impl Iterator<Item = Result<Vec<Entry>>> {
+    let is_within =
+        move |entry: &Entry| entry.as_key().is_in(Database::SHARED) && entry.key.starts_with(prefix);
+    let pages = walk(move |cursor| harbor.stored_page(prefix, cursor, PREFIX_PAGE));
+    pages.map(move |page| Ok(page?.into_iter().filter(is_within).collect()))
+}
+
 fn walk(page_from: impl Fn(u64) -> Result<Page>) -> impl Iterator<Item = Result<Vec<Entry>>> {
     let mut next = Some(0);
     std::iter::from_fn(move || {
@@ -61,11 +70,12 @@ fn walk(page_from: impl Fn(u64) -> Result<Page>) -> impl Iterator<Item = Result<
 
 /// Deletes all that a backup could hold. It stops early if the marker changes.
 ///
-/// An abort may come between any two steps. So tokens go after the last key, or a write that is still there could be
-/// applied again. And parts go after the last root, or a collection would be left broken.
+/// An abort may come between any two steps. So tokens lose their results before the first key goes, or one would vouch for
+/// a write that is gone. They go after the last key, or a write that is still there could be applied again. And parts go after the last root, or a collection would be left broken.
 pub(super) fn clear(harbor: &Harbor, clearing: Marker) -> Result<()> {
     let is_key = |key: Key| !OWN_KEYS.contains(&key) && !holds_receipts(key) && PartId::of(key).is_none();
-    let cleared = delete_all(harbor, clearing, is_key)
+    let cleared = change_among(harbor, clearing, stored_pages(harbor), holds_receipts, withhold_results)
+        .and_then(|()| delete_all(harbor, clearing, is_key))
         .and_then(|()| delete_all(harbor, clearing, |key| holds_receipts(key) || key == RESTORED))
         .and_then(|()| delete_orphans(harbor, clearing));
     unless_ended(cleared)
@@ -73,10 +83,17 @@ pub(super) fn clear(harbor: &Harbor, clearing: Marker) -> Result<()> {
 
 /// Deletes the keys of database 0 with a prefix, and leaves their parts to the collector. It too stops early.
 pub(super) fn clear_prefix(harbor: &Harbor, clearing: Marker, prefix: &[u8]) -> Result<()> {
-    let pages = walk(|cursor| harbor.stored_page(prefix, cursor, PREFIX_PAGE));
-    unless_ended(delete_among(harbor, clearing, pages, |key| {
-        key.is_in(Database::SHARED) && key.name.starts_with(prefix)
-    }))
+    unless_ended(change_among(harbor, clearing, pages_within(harbor, prefix), |_| true, delete))
+}
+
+fn delete(tx: &mut Tx, key: Key) -> Result<()> {
+    tx.write(key, None)
+}
+
+fn withhold_results(tx: &mut Tx, key: Key) -> Result<()> {
+    let stored = unless_spoiled(tx.read(key, Mode::Write))?;
+    let withheld = stored.and_then(|(envelope, value)| withhold(key, envelope, &value));
+    withheld.map_or(Ok(()), |(envelope, value)| write_spilling(tx, key, envelope, &value))
 }
 
 fn unless_ended(cleared: Result<()>) -> Result<()> {
@@ -84,26 +101,31 @@ fn unless_ended(cleared: Result<()>) -> Result<()> {
 }
 
 fn delete_all(harbor: &Harbor, clearing: Marker, is_doomed: fn(Key) -> bool) -> Result<()> {
-    delete_among(harbor, clearing, stored_pages(harbor), is_doomed)
+    change_among(harbor, clearing, stored_pages(harbor), is_doomed, delete)
 }
 
 /// Each transaction checks the marker, so that a node that is late deletes nothing that was written since.
-fn delete_among(
+fn change_among(
     harbor: &Harbor,
     clearing: Marker,
     pages: impl Iterator<Item = Result<Vec<Entry>>>,
     is_doomed: impl Fn(Key) -> bool,
+    change: fn(&mut Tx, Key) -> Result<()>,
 ) -> Result<()> {
-    for page in pages {
-        let doomed = page?
-            .into_iter()
-            .filter(|entry| entry.envelope.kind != Kind::Placeholder && is_doomed(entry.as_key()))
-            .map(|entry| Entry { value: Vec::new(), ..entry });
-        in_batches(&Vec::from_iter(doomed), |batch| {
+    let (mut pages, mut doomed) = (pages.peekable(), Vec::new());
+    while let Some(page) = pages.next() {
+        let found =
+            page?.into_iter().filter(|it| it.envelope.kind != Kind::Placeholder && is_doomed(it.as_key()));
+        doomed.extend(found.map(|entry| Entry { value: Vec::new(), ..entry }));
+        // A page may have only a few.
+        if doomed.len() < PAGE / 2 && pages.peek().is_some() {
+            continue;
+        }
+        in_batches(&std::mem::take(&mut doomed), |batch| {
             let mut transaction = Marker::transaction(harbor, Mode::Read);
             batch.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
             transaction.run(move |tx| match read_marker(tx)? == Some(clearing) {
-                true => batch.iter().map(|entry| tx.write(entry.as_key(), None)).collect(),
+                true => batch.iter().map(|entry| change(tx, entry.as_key())).collect(),
                 false => Err(Error::RestoreEnded),
             })
         })?;
@@ -192,8 +214,12 @@ mod tests {
     fn no_other_mode_goes_on_with_the_deletions_of_an_exact_restore() {
         for (phase, kept) in [(Phase::ClosingToClear, 3), (Phase::Clearing, 2)] {
             let (node, marker, file, _dir) = interrupted(phase);
-            let begun =
-                Attempt::begin(&node, (marker.backup, None), RestoreMode::IntoEmpty, RestoreOrder::new(None));
+            let begun = Attempt::begin(
+                &node,
+                (marker.backup, &Default::default()),
+                RestoreMode::IntoEmpty,
+                RestoreOrder::new(None),
+            );
             assert_eq!(begun.unwrap().unwrap_err(), Obstacle::Keys);
             assert!(node.admin().unfinished_restore().unwrap().is_some());
             assert_eq!(
@@ -207,8 +233,11 @@ mod tests {
     fn a_late_copy_of_an_exact_beginning_deletes_nothing_that_was_loaded() {
         let (node, marker, _, _dir) = interrupted(Phase::Clearing);
         let order = RestoreOrder::new(None);
-        let begin =
-            || Attempt::begin(&node, (marker.backup, None), RestoreMode::Exact, order).unwrap().unwrap();
+        let begin = || {
+            Attempt::begin(&node, (marker.backup, &Default::default()), RestoreMode::Exact, order)
+                .unwrap()
+                .unwrap()
+        };
         let (attempt, envelope) = (begin(), Default::default());
         let berth = Entry { key: "berth".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![berth]).unwrap();

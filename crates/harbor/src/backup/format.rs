@@ -8,6 +8,7 @@
 //! another backup shows like any other damage. A file is complete only if it stops right after `End`.
 //! It holds keys, values and their envelopes, and nothing of the cluster's size, secret or shards.
 
+use super::format_31::Milestone31;
 use crate::api::Entry;
 use crate::error::{Error, Result};
 use harbor_core::Format;
@@ -27,6 +28,7 @@ pub(super) enum Frame {
     End,
     /// The node could not finish, for this reason.
     Failed(String),
+    Taken31(Milestone31),
     /// The first, from format 31 on, unless the state is not one that a cluster has given.
     Taken(Milestone),
 }
@@ -36,7 +38,7 @@ pub(super) enum Frame {
 #[non_exhaustive]
 pub struct Milestone {
     pub position: FeedPosition,
-    /// By the clock of one of the nodes.
+    /// By the clock that dates the commits.
     pub unix_millis: i64,
 }
 
@@ -121,7 +123,8 @@ impl<R: Read> Decoder<R> {
         match postcard::from_bytes(&payload).map_err(|_| damaged())? {
             Frame::Entries(entries) => Ok(Some(entries)),
             Frame::Taken(taken) if self.taken.replace(taken).is_none() => self.next_entries(),
-            Frame::Taken(_) => Err(damaged()),
+            Frame::Taken31(taken) if self.taken.replace(taken.into()).is_none() => self.next_entries(),
+            Frame::Taken(_) | Frame::Taken31(_) => Err(damaged()),
             Frame::Failed(reason) => Err(Error::BackupInterrupted(reason)),
             Frame::End if self.source.read(&mut [0]).map_err(unusable)? == 0 => Ok(None),
             Frame::End => Err(unusable("it goes on past its end")),

@@ -28,6 +28,7 @@ mod excerpt;
 mod existing;
 mod file;
 mod format;
+mod format_31;
 mod held_back;
 mod marker;
 pub(crate) mod order;
@@ -36,6 +37,7 @@ pub(crate) mod restore;
 pub(crate) mod salvage;
 pub(crate) mod save;
 mod selection;
+pub(crate) mod subject;
 pub(crate) mod tables;
 mod taken;
 

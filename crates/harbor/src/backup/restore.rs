@@ -6,6 +6,7 @@ use super::existing::RestoreMode;
 use super::file::{CheckedFile, Contents, check_rereadable};
 use super::held_back::{HeldBack, digest};
 use super::order::RestoreOrder;
+use super::subject::Subject;
 use crate::api::{Entry, Harbor};
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
@@ -50,7 +51,7 @@ pub struct Restore<'a> {
 pub struct Restored {
     /// What the file holds.
     pub contents: Contents,
-    /// How many of the cluster's keys are not from the backup. Those that have expired are not counted.
+    /// How many of the cluster's keys, or of those with the excerpt's prefix, are not from the backup. Those that have expired are not counted.
     pub kept_keys: u64,
 }
 
@@ -65,7 +66,7 @@ pub(crate) fn restore_excerpt(harbor: &Harbor, excerpt: &Excerpt, mode: RestoreM
     check_rereadable(file)?;
     let restore = Restore::new(harbor, contents.id);
     attempt::obstacle(harbor, contents, mode)?.map_or(Ok(()), |obstacle| Err(refusal(obstacle)))?;
-    restore.begin_within(excerpt.prefix(), mode)?;
+    restore.begin_within(excerpt.subject(), mode)?;
     let backup = CheckedFile::new(file, contents.id)?;
     restore.write_file(&backup)?;
     let (attempt, now) = (restore.write_rest()?, unix_millis());
@@ -106,13 +107,13 @@ impl<'a> Restore<'a> {
 
     /// As [`Restore::begin`], which [overwrites](RestoreMode::Overwrite), in any mode.
     pub fn begin_as(&self, mode: RestoreMode) -> Result<()> {
-        self.begin_within(None, mode)
+        self.begin_within(&Subject::default(), mode)
     }
 
-    fn begin_within(&self, prefix: Option<&[u8]>, mode: RestoreMode) -> Result<()> {
+    fn begin_within(&self, subject: &Subject, mode: RestoreMode) -> Result<()> {
         let mut attempt = self.attempt.lock();
         if attempt.is_none() {
-            let begun = Attempt::begin(self.harbor, (self.id, prefix), mode, RestoreOrder::new(None))?;
+            let begun = Attempt::begin(self.harbor, (self.id, subject), mode, RestoreOrder::new(None))?;
             *attempt = Some(begun.map_err(refusal)?);
         }
         Ok(())
@@ -240,7 +241,7 @@ mod tests {
         let begin = || {
             let restore = Restore::new(&node, excerpt.contents().id);
             restore
-                .begin_within(excerpt.prefix(), RestoreMode::Exact)
+                .begin_within(excerpt.subject(), RestoreMode::Exact)
                 .and(restore.load(excerpt.path()))
                 .unwrap();
             restore
@@ -267,5 +268,47 @@ mod tests {
         let restore = begin();
         assert!(is_refused(set("gate:1", "shut")));
         restore.finish().and(set("gate:1", "shut")).unwrap();
+    }
+
+    /// A node with a key under each of two long prefixes, and a backup that has neither.
+    fn after_a_job() -> (Harbor, [String; 2], impl Fn(&str) -> Excerpt, tempfile::TempDir) {
+        let dir = tempfile::tempdir().unwrap();
+        let (node, file) = (Harbor::open(dir.path().join("node")).unwrap(), dir.path().join("backup"));
+        node.admin().save_backup(&file).unwrap();
+        let prefixes = ["job", "tmp"].map(|name| format!("{name:->70}"));
+        prefixes
+            .clone()
+            .into_iter()
+            .for_each(|key| node.atomically(move |tx| tx.set_raw(&key, "new")).unwrap());
+        (node, prefixes, move |prefix: &str| Excerpt::of_file(&file).unwrap().only(prefix).unwrap(), dir)
+    }
+
+    #[test]
+    fn bug_3063_the_restore_of_a_prefix_takes_the_place_of_any_of_the_same_keys_and_of_no_other() {
+        let (node, [job, tmp], only, _dir) = after_a_job();
+        let id = only(&job).contents().id;
+        for (id, subject) in [(id, Subject::default()), (id + 1, only(&job).subject().clone())] {
+            node.admin().abort_restore().unwrap();
+            Restore::new(&node, id).begin_within(&subject, RestoreMode::Overwrite).unwrap();
+            assert!(restore_excerpt(&node, &only(&tmp), RestoreMode::Exact).is_err());
+        }
+        restore_excerpt(&node, &only(&job), RestoreMode::Exact).unwrap();
+        Restore::new(&node, id).begin_within(only(&job).subject(), RestoreMode::Overwrite).unwrap();
+        assert!(restore_excerpt(&node, &only(&tmp), RestoreMode::Exact).is_err());
+    }
+
+    #[test]
+    fn bug_3170_the_restore_of_a_prefix_counts_the_keys_that_it_has_kept_there() {
+        let (node, [job, _], only, _dir) = after_a_job();
+        assert_eq!(restore_excerpt(&node, &only(&job), RestoreMode::Overwrite).unwrap().kept_keys, 1);
+    }
+
+    #[test]
+    fn bug_4060_an_excerpt_of_one_prefix_gives_none_of_another() {
+        let (_, _, only, _dir) = after_a_job();
+        assert!(only("a:").only("b:").is_err());
+        for narrowed in [only("a:").only("a:1"), only("a:1").only("a:")] {
+            assert_eq!(narrowed.unwrap().subject().prefix.as_deref(), Some(&b"a:1"[..]));
+        }
     }
 }

@@ -3,7 +3,6 @@
 use super::format::{Encoder, Frame, Milestone};
 use super::taken::Taking;
 use crate::api::{Entry, Harbor, Snapshot};
-use crate::encoding::envelope::unix_millis;
 use crate::error::Result;
 use harbor_core::ObjectId;
 
@@ -17,8 +16,8 @@ const FRAME_BYTES: u64 = 1 << 20;
 pub(crate) fn write(harbor: &Harbor, first: ObjectId, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
     let taking = (first == ObjectId(0)).then(|| Taking::begin(harbor)).flatten();
     let mut snapshot = Snapshot::of_rest(harbor, first);
-    let id = match snapshot.position() {
-        Ok(position) => encode(Some(Milestone { position, unix_millis: unix_millis() }), snapshot, sink)?,
+    let id = match snapshot.dated_position() {
+        Ok((position, unix_millis)) => encode(Some(Milestone { position, unix_millis }), snapshot, sink)?,
         Err(error) => encode(None, std::iter::once(Err::<Vec<_>, _>(error)), sink)?,
     };
     taking.into_iter().for_each(|taking| taking.end(harbor, id));

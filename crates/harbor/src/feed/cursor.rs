@@ -74,14 +74,16 @@ impl Harbor {
 /// With where they end.
 pub(crate) fn commits_in(page: FeedPage, prefix: &[u8]) -> Result<(Vec<NotedCommit>, Position)> {
     match page {
-        FeedPage::Commits { commits, next } => Ok((commits, next)),
+        FeedPage::Commits { commits, next, .. } => Ok((commits, next)),
         FeedPage::Refused(FeedRefusal::NotWatched) => {
             Err(Error::NotWatched(format!("{:.200}", prefix.escape_ascii().to_string())))
         }
         FeedPage::Refused(FeedRefusal::TooOld) => {
             Err(Error::FeedGap("some are no longer kept, or the prefix was not yet watched"))
         }
-        FeedPage::Refused(FeedRefusal::Foreign) => Err(Error::FeedGap("it is not of this cluster")),
+        FeedPage::Refused(FeedRefusal::Foreign) => Err(Error::FeedGap(
+            "it is of another cluster, or this one's disks have been put back to before it",
+        )),
     }
 }
 

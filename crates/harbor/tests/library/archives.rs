@@ -38,6 +38,7 @@ fn catch_up(node: &Harbor, dir: &Path) -> usize {
 fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     let all = fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
     let mut files = Vec::from_iter(all.filter(|path| path.extension().is_some_and(|it| it == extension)));
+    files.retain(|path| path.file_stem().is_some_and(|stem| stem != "next"));
     files.sort();
     files
 }
@@ -136,12 +137,11 @@ fn a_bad_job_is_undone_for_one_prefix_and_all_other_keys_keep_their_later_values
     let yard_then = at(good).only("yard:").unwrap();
     assert!(node.admin().restore_excerpt(&yard_then, RestoreMode::IntoEmpty).is_err());
     let before_restore = node.feed_position().unwrap();
-    // One that was interrupted is taken up again, but no other's is.
+    // It takes the place of no restore of other keys.
     node.admin().restore(7).begin().unwrap();
     let in_the_midst = node.feed_position().unwrap();
     assert!(node.admin().restore_excerpt(&yard_then, RestoreMode::Exact).is_err());
     node.admin().abort_restore().unwrap();
-    node.admin().restore(yard_then.contents().id).begin().unwrap();
     assert_eq!(node.admin().restore_excerpt(&yard_then, RestoreMode::Exact).unwrap().contents.keys, 2);
     let in_block = || node.atomically(|tx| yard().by("by block").equal(3).keys(tx)).unwrap().len();
     let seen = || (in_block(), read(node, "yard:moves"), read(node, "yard:x"), read(node, "gate"));

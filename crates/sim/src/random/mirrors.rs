@@ -206,7 +206,7 @@ impl Mirrors {
                     mirror.heard.get_or_insert_with(|| Heard::new(now));
                 }
             }
-            FeedPage::Commits { commits, next } => {
+            FeedPage::Commits { commits, next, .. } => {
                 self.commits += commits.len() as u64;
                 mirror.follow(&commits, next);
                 if self.rng.one_in(30) {

@@ -79,6 +79,7 @@ struct ChunkFetch {
 struct FeedStretch {
     first: Epoch,
     last: Epoch,
+    end: FeedPosition,
     commits: Vec<NotedCommit>,
     bytes: usize,
 }
@@ -94,19 +95,25 @@ impl Readers {
         after: Option<FeedPosition>,
     ) {
         let open = at.closed.next();
+        let has_been_at = after.and_then(|after| view.feed.starts.has_been_at(after, at.opening));
         let verdict = match (view.feed.start_of(&reader.topic, at.opening), after) {
             (_, None) => {
-                self.presents.insert(reader.asker, view.feed.end_of(open));
-                FeedPage::Commits { commits: Vec::new(), next: view.feed.end_of(open) }
+                let present = view.feed.end_of(open, at.opening);
+                self.presents.insert(reader.asker, present);
+                page(cx, Vec::new(), present)
             }
-            (_, Some(after)) if after.era != view.feed.era || after.epoch > open => {
+            (_, Some(after))
+                if after.era != view.feed.era || after.epoch > open || has_been_at == Some(false) =>
+            {
                 FeedPage::Refused(FeedRefusal::Foreign)
             }
             (None, _) => FeedPage::Refused(FeedRefusal::NotWatched),
-            (Some(start), Some(after)) if after.epoch < start || is_ancient(after.epoch, open) => {
+            (Some(start), Some(after))
+                if after.epoch < start || is_ancient(after.epoch, open) || has_been_at.is_none() =>
+            {
                 FeedPage::Refused(FeedRefusal::TooOld)
             }
-            (Some(_), Some(after)) => return self.serve(cx, view, reader, after),
+            (Some(_), Some(after)) => return self.serve(cx, reader, after),
         };
         self.verdicts.push_back((open, reader, verdict));
     }
@@ -115,7 +122,7 @@ impl Readers {
         self.verdicts.back().is_some_and(|&(epoch, ..)| epoch > closed)
     }
 
-    pub fn take_chunks(&mut self, cx: &mut Context, view: &View, mut chunks: Chunks) {
+    pub fn take_chunks(&mut self, cx: &mut Context, view: &View, opening: Epoch, mut chunks: Chunks) {
         let first = chunks.first;
         let Some(fetch) = self.fetches.get_mut(&first).filter(|_| chunks.through >= first) else {
             return cx.protocol_violation("a home has sent chunks that nobody asked for");
@@ -138,10 +145,11 @@ impl Readers {
             let refusal = FeedPage::Refused(FeedRefusal::TooOld);
             return readers.into_iter().for_each(|(reader, _)| reader.answer(cx, refusal.clone()));
         }
-        let commits = commits_in(&view.feed, &chunks.pieces, chunks.through);
+        let commits = commits_in(&view.feed, opening, &chunks.pieces, chunks.through);
         let bytes = commits.iter().map(weight).sum();
-        self.keep(cx, FeedStretch { first, last: chunks.through, commits, bytes });
-        readers.into_iter().for_each(|(reader, next)| self.serve(cx, view, reader, next));
+        let end = view.feed.end_of(chunks.through, opening);
+        self.keep(cx, FeedStretch { first, last: chunks.through, end, commits, bytes });
+        readers.into_iter().for_each(|(reader, next)| self.serve(cx, reader, next));
     }
 
     #[inline]
@@ -164,12 +172,13 @@ impl Readers {
         {
             reader.answer(cx, verdict);
         }
-        std::mem::take(&mut self.put_off)
-            .into_iter()
-            .for_each(|(reader, next)| self.serve(cx, view, reader, next));
+        std::mem::take(&mut self.put_off).into_iter().for_each(|(reader, next)| self.serve(cx, reader, next));
         if self.next_round.take_if(|round| *round <= cx.now).is_some() {
             let all = std::mem::take(&mut self.waiting).into_values().flatten().chain(self.put_off.drain(..));
-            all.for_each(|(reader, next)| reader.answer(cx, FeedPage::Commits { commits: Vec::new(), next }));
+            for (reader, next) in all {
+                let nothing = page(cx, Vec::new(), next);
+                reader.answer(cx, nothing);
+            }
             self.unfetched.clear();
         }
         self.begin_fetches(cx, view, at.durable);
@@ -195,7 +204,7 @@ impl Readers {
     }
 
     /// Answers it from the stretches that are here, or has it wait for the first epoch that is not.
-    fn serve(&mut self, cx: &mut Context, view: &View, reader: FeedReader, mut next: FeedPosition) {
+    fn serve(&mut self, cx: &mut Context, reader: FeedReader, mut next: FeedPosition) {
         self.next_round.get_or_insert(cx.now + cx.settings.timing.give_up_after / ANSWERS_IN_PATIENCE);
         if cx.outbox.backlog_bytes(reader.asker) > cx.settings.limits.window_bytes {
             return self.put_off.push((reader, next));
@@ -219,7 +228,7 @@ impl Readers {
                     commits.push(NotedCommit { notes, ..*commit });
                 }
             }
-            next = view.feed.end_of(stretch.last);
+            next = stretch.end;
         }
         // The homes are asked for what follows while the answer is on its way.
         if !self.stretches.iter().any(|it| (it.first..=it.last).contains(&next.epoch))
@@ -231,11 +240,13 @@ impl Readers {
         }
         if let Some(oldest) = commits.first() {
             self.note_lag(cx.now, (cx.settings.appraiser.date)().saturating_sub(oldest.date).max(0) as u64);
-            return reader.answer(cx, FeedPage::Commits { commits, next });
+            let found = page(cx, commits, next);
+            return reader.answer(cx, found);
         }
         let is_awaited = self.presents.get(&reader.asker).is_some_and(|&present| after < present.min(next));
         if is_awaited && matches!(reader.topic, FeedTopic::Channels(_)) {
-            return reader.answer(cx, FeedPage::Commits { commits, next });
+            let nothing = page(cx, commits, next);
+            return reader.answer(cx, nothing);
         }
         self.waiting.entry(next.epoch).or_default().push((reader, next));
     }
@@ -246,7 +257,7 @@ impl Readers {
             self.stretches.pop_back_if(|it| it.last.next() == new.first && it.bytes < JOINED_BYTES)
         {
             last.commits.append(&mut new.commits);
-            new = FeedStretch { last: new.last, bytes: last.bytes + new.bytes, ..last };
+            new = FeedStretch { last: new.last, end: new.end, bytes: last.bytes + new.bytes, ..last };
         }
         let mut bytes = new.bytes + self.stretches.iter().map(|stretch| stretch.bytes).sum::<usize>();
         while (bytes > 2 * cx.settings.limits.window_bytes || self.stretches.len() >= MOST_STRETCHES)
@@ -270,6 +281,10 @@ impl FeedReader {
         let page = Page { feed: Some(Box::new(page)), ..Page::default() };
         cx.send_now(self.asker, Answer { id: self.id, snapshot_id: None, page: Some(page) });
     }
+}
+
+fn page(cx: &Context, commits: Vec<NotedCommit>, next: FeedPosition) -> FeedPage {
+    FeedPage::Commits { commits, next, date: (cx.settings.appraiser.date)() }
 }
 
 fn weight(commit: &NotedCommit) -> usize {

@@ -172,8 +172,8 @@ impl Walks {
     fn turn_page(&mut self, cx: &mut Context, view: &View, read: &Read, mut page: Page) -> Option<Page> {
         let Some(snapshot_id) = read.snapshot_id else { return Some(page) };
         let snapshot = self.snapshots.get_mut(&snapshot_id).filter(|snapshot| snapshot.next == read.start)?;
-        let next = view.feed.end_of(snapshot.epoch);
-        page.feed = Some(Box::new(FeedPage::Commits { commits: Vec::new(), next }));
+        let (next, date) = (view.feed.end_of(snapshot.epoch, snapshot.epoch), (cx.settings.appraiser.date)());
+        page.feed = Some(Box::new(FeedPage::Commits { commits: Vec::new(), next, date }));
         match &mut page.cursor {
             Some(cursor) => {
                 (snapshot.next, snapshot.pages) = (ObjectId(*cursor), snapshot.pages.wrapping_add(1));

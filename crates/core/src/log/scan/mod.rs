@@ -67,7 +67,7 @@ impl Scans {
             }
             (Scanning::Ask(question), Some(epochs)) => self.hub.enqueue(from, question, epochs.closed),
             (Scanning::WantChunks(first), _) => self.chunk_fetches.enqueue(from, first),
-            (Scanning::Chunks(chunks), _) => self.readers.take_chunks(cx, view, *chunks),
+            (Scanning::Chunks(chunks), _) => self.readers.take_chunks(cx, view, self.opening, *chunks),
             (Scanning::Read(read), _) if view.home_of(read.from) == me => {
                 if let Sought::Ended { before, .. } = read.sought
                     && let Some(replica) = replicas.get_mut(view.shard_of(read.from), shards)

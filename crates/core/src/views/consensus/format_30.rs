@@ -1,6 +1,7 @@
 //! Reads the Raft files of format 30, which had no feed.
 
 use super::log::RaftFile;
+use crate::types::feed::FeedOrders;
 use crate::types::membership::{Growth, Member};
 use crate::types::messages::{ClusterState, Generations, Lineage, Newest, RaftLog, RaftRecord, VoterConfig};
 use crate::types::recovery_point::RecoveryPoint;
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub const VERSION: u32 = 6;
 
 #[derive(Deserialize)]
-struct RaftLog30 {
+pub(super) struct RaftLog30 {
     group_number: u64,
     base_term: u64,
     base_index: u64,
@@ -43,24 +44,30 @@ struct ClusterState30 {
 pub fn parse(body: &[u8]) -> Option<RaftFile> {
     let (RaftFile { owner, sequence, promised, log, standing }, rest) =
         postcard::take_from_bytes(body).ok()?;
-    let RaftLog30 { group_number, base_term, base_index, records, applied, state: old } = log;
-    let state = ClusterState {
-        lineage: old.lineage,
-        voter_config: old.voter_config,
-        generations: old.generations,
-        resizing: old.resizing,
-        growth: old.growth,
-        members_before: old.members_before,
-        recovery_point_before: old.recovery_point_before,
-        newest: old.newest,
-        last_view: old.last_view,
-        former: old.former,
-        orders: old.orders,
-        joining: old.joining,
-        leaving: old.leaving,
-        written_off: old.written_off,
-        feed: Default::default(),
-    };
-    let log = RaftLog { group_number, base_term, base_index, records, applied, state };
+    let log = RaftLog30::with(log, FeedOrders::default());
     rest.is_empty().then_some(RaftFile { owner, sequence, promised, log, standing })
+}
+
+impl RaftLog30 {
+    pub fn with(self, feed: FeedOrders) -> RaftLog {
+        let RaftLog30 { group_number, base_term, base_index, records, applied, state: old } = self;
+        let state = ClusterState {
+            lineage: old.lineage,
+            voter_config: old.voter_config,
+            generations: old.generations,
+            resizing: old.resizing,
+            growth: old.growth,
+            members_before: old.members_before,
+            recovery_point_before: old.recovery_point_before,
+            newest: old.newest,
+            last_view: old.last_view,
+            former: old.former,
+            orders: old.orders,
+            joining: old.joining,
+            leaving: old.leaving,
+            written_off: old.written_off,
+            feed,
+        };
+        RaftLog { group_number, base_term, base_index, records, applied, state }
+    }
 }

@@ -5,6 +5,7 @@
 
 mod format_29;
 mod format_30;
+mod format_31;
 mod generations;
 mod growth;
 mod lineage;

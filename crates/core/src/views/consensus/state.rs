@@ -263,7 +263,7 @@ impl ClusterState {
         if placement.id != self.next_view() || !placement.fits(members.as_deref().unwrap_or(self.members())) {
             return;
         }
-        let mut opened = None;
+        let (mut opened, is_cold) = (None, self.placement().is_none());
         if let Some(Newest { recovery_point: Some(recovery_point), members, .. }) = self.newest.take() {
             opened = Some(recovery_point.first_epoch);
             self.recovery_point_before = Some(recovery_point);
@@ -277,7 +277,8 @@ impl ClusterState {
                 self.former.dedup_by_key(|member| member.id);
             }
         }
-        self.feed.begin_view(*self.lineage.cluster_id.get_or_insert(assigner), opened);
+        let starts = self.feed.in_view.starts.continued(opened, is_cold, assigner.0 ^ placement.id.0);
+        self.feed.begin_view(*self.lineage.cluster_id.get_or_insert(assigner), opened, starts);
         self.last_view = placement.id;
         self.newest = Some(Newest { placement, members, recovery_point: None, void: false });
     }

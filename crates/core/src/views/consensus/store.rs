@@ -7,7 +7,7 @@
 //! The scrub writes each file afresh once in its period. Reading them back would only show the page cache.
 
 use super::log::{DiskStanding, LARGEST, RaftFile};
-use super::{format_29, format_30, old};
+use super::{format_29, format_30, format_31, old};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId};
 use crate::types::messages::RaftLog;
@@ -15,7 +15,7 @@ use crate::types::{NodeId, Time};
 use std::time::Duration;
 
 const MAGIC: [u8; 8] = *b"HRBVIEWS";
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 /// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
 const HEADER: usize = 20;
 const LARGEST_FILE: u64 = 64 << 20;
@@ -209,6 +209,7 @@ pub(in crate::views) fn decode(me: NodeId, file: &[u8]) -> Result<Option<RaftFil
         VERSION => {
             postcard::take_from_bytes(body).ok().and_then(|(file, rest)| rest.is_empty().then_some(file))
         }
+        format_31::VERSION => format_31::parse(body),
         format_30::VERSION => format_30::parse(body),
         format_29::VERSION => format_29::parse(body),
         old::VERSION => old::parse(body),

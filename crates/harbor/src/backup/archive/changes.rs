@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! file = "Harbor changes, format N\n" | a `ChangesHead` | zeros | checksum (4 bytes) | page ...
-//! page = length (4 bytes) | checksum (4 bytes) | commits, in postcard
+//! page = length (4 bytes) | checksum (4 bytes) | a `ChangesPage`, in postcard
 //! ```
 //! Invariant: the head is written only once the pages that it counts are on the disk. So what a killed follower leaves beyond
 //! them is no damage, and a file that ends before them has been cut. Each page's checksum runs on from the one before.
 
+use super::FIRST_FORMAT;
 use crate::backup::draft::Draft;
 use crate::backup::format::{Milestone, run_on};
+use crate::backup::format_31::{ChangesHead31, NotedCommit31};
 use crate::error::{Error, Result};
 use crate::feed::Position;
 use harbor_core::Format;
@@ -24,20 +26,36 @@ const HEAD_BYTES: usize = 512;
 /// A head that is read just as its follower writes it may be torn.
 const HEAD_READINGS: usize = 3;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct ChangesHead {
     /// Where the files begin that lead to this one with no gap, and where it does.
     pub since: Position,
-    from: Position,
+    pub from: Position,
     /// It has all commits up to that position. It may have some after that time.
     pub reached: Milestone,
+    /// The position of its last commit, and the latest date of any.
+    pub newest: Option<Milestone>,
     /// By which the cluster gives keys their ids. Patches name only those.
     pub id_keys: [[u8; 16]; 2],
     /// Of the pages that count, and of the last of them.
     bytes: u64,
     checksum: u32,
+    /// Such a file does not say which is its `newest` commit, and nothing is added to it.
+    #[serde(skip)]
+    pub first_format: Option<FirstFormat>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FirstFormat {
     /// The next file has been begun.
     pub is_continued: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ChangesPage {
+    /// No earlier page has a commit after this.
+    pub earlier_end: Position,
+    pub commits: Vec<NotedCommit>,
 }
 
 /// The one that a follower adds to.
@@ -55,9 +73,17 @@ impl ChangesFile {
         id_keys: [[u8; 16]; 2],
     ) -> Result<ChangesFile> {
         let from = start.position;
-        let head =
-            ChangesHead { since, from, reached: start, id_keys, bytes: 0, checksum: 0, is_continued: false };
-        let mut draft = Draft::create_new(&path)?;
+        let head = ChangesHead {
+            since,
+            from,
+            reached: start,
+            id_keys,
+            newest: None,
+            bytes: 0,
+            checksum: 0,
+            first_format: None,
+        };
+        let mut draft = Draft::create(&path)?;
         draft.append(&encode(&head))?;
         draft.commit_if(|_| Ok(()))?;
         ChangesFile::resume(path, from)
@@ -81,10 +107,13 @@ impl ChangesFile {
     }
 
     /// Returns once they are on the disk.
-    pub fn append(&mut self, commits: &[NotedCommit], reached: Milestone) -> Result<()> {
+    pub fn append(&mut self, commits: Vec<NotedCommit>, reached: Milestone) -> Result<()> {
         let mut head = ChangesHead { reached, ..self.head };
-        if !commits.is_empty() {
-            let payload = postcard::to_stdvec(commits).expect("a vector grows");
+        if let Some(last) = commits.last() {
+            let dates = commits.iter().map(|commit| commit.date).chain(head.newest.map(|it| it.unix_millis));
+            let newest = Milestone { position: last.position, unix_millis: dates.fold(last.date, i64::max) };
+            let earlier_end = head.newest.replace(newest).map_or(head.from, |earlier| earlier.position);
+            let payload = postcard::to_stdvec(&ChangesPage { earlier_end, commits }).expect("a vector grows");
             head.checksum = run_on(head.checksum, &payload);
             let page =
                 [&(payload.len() as u32).to_le_bytes(), &head.checksum.to_le_bytes(), &payload[..]].concat();
@@ -94,9 +123,8 @@ impl ChangesFile {
         self.write(&encode(&head), 0).map(|()| self.head = head)
     }
 
-    /// For after the next file has been made.
-    pub fn end(self) -> Result<()> {
-        self.write(&encode(&ChangesHead { is_continued: true, ..self.head }), 0)
+    pub fn rename(&mut self, path: PathBuf) -> std::io::Result<()> {
+        std::fs::rename(&self.path, &path).map(|()| self.path = path)
     }
 
     fn write(&self, bytes: &[u8], at: u64) -> Result<()> {
@@ -134,21 +162,27 @@ pub(super) fn head(path: &Path, from: Position) -> Result<ChangesHead> {
         };
         let Some((format, head)) = parse() else { continue };
         format.check_readable().map_err(|problem| unusable(path, problem))?;
-        let head = postcard::from_bytes::<ChangesHead>(head).ok().filter(|head| head.from == from);
+        let head = match format {
+            FIRST_FORMAT => postcard::from_bytes::<ChangesHead31>(head).map(ChangesHead::from),
+            _ => postcard::from_bytes(head),
+        };
+        let head = head.ok().filter(|head| head.from == from);
         let head = head.ok_or_else(|| unusable(path, "it does not begin where its name says"))?;
         return check_length(head.bytes.saturating_add(HEAD_BYTES as u64)).map(|()| head);
     }
     Err(unusable(path, "it is damaged, in its first sector"))
 }
 
-/// Those that the head counts. Damage is an error, and ends them.
+/// Those that the head counts. A damaged one is an error, and those after it may be intact.
 pub(super) fn pages(
     path: &Path,
     head: &ChangesHead,
-) -> Result<impl Iterator<Item = Result<Vec<NotedCommit>>> + use<>> {
+) -> Result<impl Iterator<Item = Result<ChangesPage>> + use<>> {
     let mut file = BufReader::new(File::open(path).map_err(cannot("read", path))?);
     file.seek(SeekFrom::Start(HEAD_BYTES as u64)).map_err(cannot("read", path))?;
     let (path, end, last_checksum) = (path.to_owned(), HEAD_BYTES as u64 + head.bytes, head.checksum);
+    let decode =
+        if head.first_format.is_some() { decode_31 } else { |page: &[u8]| postcard::from_bytes(page).ok() };
     let (mut next, mut checksum) = (HEAD_BYTES as u64, 0);
     let mut read = move |start: u64| {
         let damaged = || unusable(&path, format!("it is damaged, in the page at byte {start}"));
@@ -158,15 +192,30 @@ pub(super) fn pages(
         let after = Some(start + 8 + u64::from(length)).filter(|&after| after <= end).ok_or_else(damaged)?;
         let mut payload = vec![0; length as usize];
         file.read_exact(&mut payload).map_err(cannot("read", &path))?;
-        checksum = run_on(checksum, &payload);
-        let is_intact = checksum == expected && (after < end || checksum == last_checksum);
-        Ok((is_intact.then(|| postcard::from_bytes(&payload).ok()).flatten().ok_or_else(damaged)?, after))
+        let found = run_on(std::mem::replace(&mut checksum, expected), &payload);
+        let is_intact = found == expected && (after < end || found == last_checksum);
+        Ok((is_intact.then(|| decode(&payload)).flatten().ok_or_else(damaged), after))
     };
     Ok(std::iter::from_fn(move || {
         let page = (next < end).then(|| read(next))?;
         next = page.as_ref().map_or(end, |&(_, after)| after);
-        Some(page.map(|(commits, _)| commits))
+        Some(page.and_then(|(page, _)| page))
     }))
+}
+
+fn decode_31(page: &[u8]) -> Option<ChangesPage> {
+    let commits = postcard::from_bytes::<Vec<NotedCommit31>>(page).ok()?;
+    let commits = Vec::from_iter(commits.into_iter().map(NotedCommit::from));
+    Some(ChangesPage { earlier_end: commits.first()?.position, commits })
+}
+
+impl From<ChangesHead31> for ChangesHead {
+    fn from(old: ChangesHead31) -> ChangesHead {
+        let ChangesHead31 { since, from, reached, id_keys, bytes, checksum, is_continued } = old;
+        let (since, from, reached) = (since.into(), from.into(), reached.into());
+        let first_format = Some(FirstFormat { is_continued });
+        ChangesHead { since, from, reached, newest: None, id_keys, bytes, checksum, first_format }
+    }
 }
 
 fn cannot(verb: &str, path: &Path) -> impl FnOnce(std::io::Error) -> Error + use<> {
@@ -191,12 +240,12 @@ mod tests {
     fn add(file: &mut ChangesFile, epoch: u8) {
         let commit =
             NotedCommit { position: at(epoch).position, date: epoch.into(), notes: [epoch; 9][..].into() };
-        file.append(&[commit], at(epoch)).unwrap()
+        file.append(vec![commit], at(epoch)).unwrap()
     }
 
     fn dates(path: &Path) -> Result<Vec<i64>> {
         let pages = pages(path, &head(path, at(1).position)?)?.collect::<Result<Vec<_>>>()?;
-        Ok(pages.iter().flatten().map(|commit| commit.date).collect())
+        Ok(pages.iter().flat_map(|page| &page.commits).map(|commit| commit.date).collect())
     }
 
     #[test]

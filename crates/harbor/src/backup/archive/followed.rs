@@ -2,7 +2,6 @@
 
 use crate::api::Harbor;
 use crate::backup::save;
-use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use crate::feed::{Position, policy};
 use harbor_core::ObjectId;
@@ -37,17 +36,14 @@ pub(crate) trait Followed: Sync {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PatchPage {
     pub(super) page: FeedPage,
-    /// Just before it was asked for.
-    pub(super) unix_millis: i64,
     pub(super) id_keys: [[u8; 16]; 2],
 }
 
 impl PatchPage {
     /// It waits about a second for a commit.
     pub async fn ask(harbor: &Harbor, after: Option<Position>) -> Result<PatchPage> {
-        let (unix_millis, id_keys) = (unix_millis(), harbor.runtime().hasher.keys());
         let page = harbor.ask_feed(FeedTopic::Patches, after, usize::MAX)?.await?;
-        Ok(PatchPage { page, unix_millis, id_keys })
+        Ok(PatchPage { page, id_keys: harbor.runtime().hasher.keys() })
     }
 }
 

@@ -4,7 +4,8 @@
 
 use super::changes::ChangesFile;
 use super::followed::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
-use super::{Archive, CHANGES, FULL, instalments};
+use super::schedule::Schedule;
+use super::{Archive, CHANGES, ENDED, FULL, instalments};
 use crate::backup::file::{Contents, milestone_of};
 use crate::backup::format::Milestone;
 use crate::error::{Error, Result};
@@ -14,14 +15,15 @@ use std::fs::{self, File};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A file of changes is ended at this size, so that old ones can be deleted.
 const FILE_BYTES: u64 = 64 << 20;
 /// How often it asks for the present position, by which it knows that it lacks no commit before some time. That takes an epoch.
 const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
-/// A full backup has this name until its position is known.
-const UNNAMED: &str = "next.backup";
+/// A full backup has the first of these names until the changes have come so far, and a run the second until it has a full backup.
+const UNNAMED_FULL: &str = "next.backup";
+const UNNAMED_CHANGES: &str = "next.changes";
 
 /// How a [backup that follows the feed](crate::Admin::follow_backup) keeps its archive.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,7 @@ const UNNAMED: &str = "next.backup";
 pub struct Following {
     /// How often it takes a full backup: by default, daily. A restore applies all changes since the last.
     pub full_every: Duration,
-    /// How many full backups it keeps, with the changes since the oldest. By default it deletes nothing.
+    /// How many of those it keeps, with all that has come since the oldest. One that a gap calls for does not count. By default it deletes nothing.
     pub keep: Option<NonZeroUsize>,
 }
 
@@ -52,6 +54,8 @@ struct Follower<'a> {
     cluster: &'a dyn Followed,
     dir: &'a Path,
     file: Option<ChangesFile>,
+    /// The newest that has its name.
+    last_full: Option<Position>,
     /// The present of a while ago, which it has yet to come to, and when it last asked for that.
     goal: Option<Milestone>,
     asked_at: Option<Instant>,
@@ -73,40 +77,60 @@ pub(crate) fn follow(
     let _lock = lock(dir)?;
     let archive = Archive::open(dir)?;
     let file = archive.changes.last().map(|&from| ChangesFile::resume(archive.path(from, CHANGES), from));
-    let mut last_full = archive.fulls.last().map(|&full| archive.milestone(full)).transpose()?;
+    let (file, last_full) = (file.transpose()?, archive.fulls.last().copied());
     if let (Some(known), FeedPage::Commits { next, .. }) = (archive.changes.last(), cluster.page(None)?.page)
         && !known.is_of_same_cluster(next)
     {
         return Err(archive.unusable("it is of another cluster; give this one a new directory"));
     }
-    let mut follower = Follower { cluster, dir, file: file.transpose()?, goal: None, asked_at: None };
+    // No page of changes would show whether the cluster still descends from that backup.
+    if let Some(ahead) =
+        last_full.filter(|&full| file.as_ref().is_none_or(|it| it.head().reached.position < full))
+        && cluster.page(Some(ahead))?.page == FeedPage::Refused(FeedRefusal::Foreign)
+    {
+        return Err(put_back(&archive, ahead));
+    }
+    let mut schedule = Schedule::of(&archive, how).map_err(cannot_change(dir))?;
+    let mut follower = Follower { cluster, dir, file, last_full, goal: None, asked_at: None };
+    let is_closed =
+        |it: &ChangesFile| it.head().first_format.is_some() || archive.ended.contains(&it.head().from);
+    if follower.file.as_ref().is_some_and(is_closed) {
+        follower.go_on_in_new_file()?;
+    }
+    mark_ended(dir)?;
     cluster.keep_patches()?;
     std::thread::scope(|threads| {
         let (mut saving, mut saves_from) = (None::<std::thread::ScopedJoinHandle<_>>, Instant::now());
+        let mut unnamed = None::<(Milestone, Contents)>;
         loop {
-            let is_due = |file: &ChangesFile| {
-                last_full.is_none_or(|full| {
-                    let age = file.head().reached.unix_millis.saturating_sub(full.unix_millis);
-                    full.position < file.head().since || i128::from(age) >= how.full_every.as_millis() as i128
-                })
-            };
-            if saving.is_none() && saves_from <= Instant::now() && follower.file.as_ref().is_some_and(is_due)
+            if let Some(head) = follower.file.as_ref().map(ChangesFile::head)
+                && (saving.is_none() && unnamed.is_none() && saves_from <= Instant::now())
+                && (!follower.has_full_backup() || schedule.is_due(SystemTime::now()))
             {
-                saving = Some(threads.spawn(|| save_full(cluster, dir, how.keep)));
-            }
-            let progress = match saving.take_if(|thread| thread.is_finished()) {
-                Some(thread) => {
-                    saves_from = Instant::now() + RETRY_PAUSE;
-                    let saved = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-                    saved.map(|(full, contents)| FollowingNews::Saved(*last_full.insert(full), contents))
+                // No damage to the changes so far can then spoil a later state.
+                if follower.has_full_backup() && head.newest.is_some() {
+                    follower.go_on_in_new_file()?;
                 }
-                None => follower.step().inspect_err(|_| std::thread::sleep(RETRY_PAUSE)),
+                saving = Some(threads.spawn(|| save_full(cluster, dir)));
+            }
+            let progress = if let Some(thread) = saving.take_if(|thread| thread.is_finished()) {
+                saves_from = Instant::now() + RETRY_PAUSE;
+                let saved = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                saved.map(|saved| unnamed = Some(saved)).map(|()| None)
+            } else if let Some((full, contents)) = unnamed.take_if(|(full, _)| follower.has_come_to(*full)) {
+                follower.name_full_backup(full).and_then(|archive| {
+                    schedule = Schedule::of(&archive, how).map_err(cannot_change(dir))?;
+                    schedule.delete_old_files(&archive).map_err(cannot_change(dir))?;
+                    Ok(Some(FollowingNews::Saved(full, contents)))
+                })
+            } else {
+                follower.step().inspect_err(|_| std::thread::sleep(RETRY_PAUSE)).map(Some)
             };
             let progress = match progress {
-                Err(Error::BackupInterrupted(why)) => FollowingNews::Waiting(why),
+                Err(Error::BackupInterrupted(why)) => Some(FollowingNews::Waiting(why)),
                 progress => progress?,
             };
-            if !tell(progress) {
+            if progress.is_some_and(|progress| !tell(progress)) {
                 return Ok(());
             }
         }
@@ -121,7 +145,7 @@ impl Follower<'_> {
             (self.goal, self.asked_at) = (Some(self.present()?.0), Some(began));
         }
         let commits = match self.cluster.page(Some(reached.position))?.page {
-            FeedPage::Commits { commits, next } => {
+            FeedPage::Commits { commits, next, .. } => {
                 reached.position = next;
                 commits
             }
@@ -134,8 +158,7 @@ impl Follower<'_> {
                 ));
             }
             FeedPage::Refused(FeedRefusal::Foreign) => {
-                let problem = format!("this cluster has never been at {reached}; give it a new directory");
-                return Err(Archive::open(self.dir)?.unusable(problem));
+                return Err(put_back(&Archive::open(self.dir)?, reached));
             }
         };
         let passed = self.goal.take_if(|goal| goal.position <= reached.position);
@@ -143,36 +166,92 @@ impl Follower<'_> {
         let file = self.file.as_mut().expect("it has begun");
         let before = file.bytes();
         if reached != file.head().reached {
-            file.append(&commits, reached)?;
+            file.append(commits, reached)?;
         }
-        if file.bytes() >= FILE_BYTES {
-            let (since, id_keys) = (file.head().since, file.head().id_keys);
-            let next = ChangesFile::create(
-                Archive::open(self.dir)?.path(reached.position, CHANGES),
-                since,
-                reached,
-                id_keys,
-            )?;
-            std::mem::replace(file, next).end()?;
-        } else if file.bytes() - before < LARGE_PAGE_BYTES {
+        let bytes = file.bytes();
+        if bytes >= FILE_BYTES && self.has_full_backup() {
+            self.go_on_in_new_file()?;
+        } else if bytes - before < LARGE_PAGE_BYTES {
             std::thread::sleep(PAGE_INTERVAL.saturating_sub(began.elapsed()));
         }
         Ok(FollowingNews::Followed(reached.position))
     }
 
-    /// A full backup must follow.
+    /// Whether the present run has one.
+    fn has_full_backup(&self) -> bool {
+        self.file.as_ref().is_some_and(|file| self.last_full >= Some(file.head().since))
+    }
+
+    fn has_come_to(&self, state: Milestone) -> bool {
+        self.file.as_ref().is_some_and(|file| file.head().reached.position >= state.position)
+    }
+
+    fn go_on_in_new_file(&mut self) -> Result<()> {
+        let head = *self.file.as_ref().expect("it has begun").head();
+        let path = Archive::open(self.dir)?.path(head.reached.position, CHANGES);
+        self.file = Some(ChangesFile::create(path, head.since, head.reached, head.id_keys)?);
+        mark_ended(self.dir)
+    }
+
+    /// It takes the place of any run that has had no full backup, and so gives no state.
     fn begin_afresh(&mut self) -> Result<Position> {
-        let (start, id_keys) = self.present()?;
-        let path = Archive::open(self.dir)?.path(start.position, CHANGES);
+        let ((start, id_keys), path) = (self.present()?, self.dir.join(UNNAMED_CHANGES));
         (self.file, self.goal) = (Some(ChangesFile::create(path, start.position, start, id_keys)?), None);
         Ok(start.position)
     }
 
-    fn present(&self) -> Result<(Milestone, [[u8; 16]; 2])> {
-        let PatchPage { page, unix_millis, id_keys } = self.cluster.page(None)?;
-        let FeedPage::Commits { next, .. } = page else { unreachable!("the present is never refused") };
-        Ok((Milestone { position: next, unix_millis }, id_keys))
+    /// For once it [has come](Follower::has_come_to) to that. Returns the archive as it then is.
+    fn name_full_backup(&mut self, full: Milestone) -> Result<Archive> {
+        let (archive, position) = (Archive::open(self.dir)?, full.position);
+        let file = self.file.as_mut().expect("it has begun");
+        let head = match archive.changes.last() {
+            // A gap has come while it was taken.
+            Some(&last) if position < file.head().since => archive.head(last)?,
+            _ => *file.head(),
+        };
+        if !(head.since..=head.reached.position).contains(&position) {
+            ChangesFile::create(archive.path(position, CHANGES), position, full, head.id_keys)?;
+        } else if !head.reached.position.is_of_same_start(position) {
+            // The disks may have been put back to a state between the changes and the backup.
+            return Err(Error::BackupInterrupted("the cluster has had a cold start meanwhile".into()));
+        } else if !archive.changes.contains(&head.from) {
+            file.rename(archive.path(head.from, CHANGES))
+                .and_then(|()| sync(self.dir))
+                .map_err(cannot_change(self.dir))?;
+        }
+        let named = fs::rename(self.dir.join(UNNAMED_FULL), archive.path(position, FULL));
+        named.and_then(|()| sync(self.dir)).map_err(cannot_change(self.dir))?;
+        self.last_full = Some(position);
+        mark_ended(self.dir).and_then(|()| Archive::open(self.dir))
     }
+
+    fn present(&self) -> Result<(Milestone, [[u8; 16]; 2])> {
+        let PatchPage { page, id_keys } = self.cluster.page(None)?;
+        let FeedPage::Commits { next, date, .. } = page else { unreachable!("the present is never refused") };
+        Ok((Milestone { position: next, unix_millis: date }, id_keys))
+    }
+}
+
+fn put_back(archive: &Archive, state: impl std::fmt::Display) -> Error {
+    archive.unusable(format!(
+        "this cluster has never been at {state}, as when its disks have been put back; give it a new directory"
+    ))
+}
+
+/// A name says that there is a later file, where a mark within the file would mislead a copy that has listed the names earlier.
+fn mark_ended(dir: &Path) -> Result<()> {
+    let archive = Archive::open(dir)?;
+    let mut unmarked = archive.changes.iter().rev().skip(1).filter(|from| !archive.ended.contains(from));
+    let marked = unmarked.try_for_each(|&from| fs::write(archive.path(from, ENDED), []));
+    marked.and_then(|()| sync(dir)).map_err(cannot_change(dir))
+}
+
+fn sync(dir: &Path) -> std::io::Result<()> {
+    crate::os::sync_all(&File::open(dir)?)
+}
+
+fn cannot_change(dir: &Path) -> impl FnOnce(std::io::Error) -> Error + use<> {
+    Error::io(format!("cannot change {}", dir.display()))
 }
 
 fn lock(dir: &Path) -> Result<File> {
@@ -189,26 +268,9 @@ fn lock(dir: &Path) -> Result<File> {
     }
 }
 
-/// Deletes older files only once the new one has its name on the disk.
-fn save_full(
-    cluster: &dyn Followed,
-    dir: &Path,
-    keep: Option<NonZeroUsize>,
-) -> Result<(Milestone, Contents)> {
-    let (unnamed, cannot_change) =
-        (dir.join(UNNAMED), || Error::io(format!("cannot change {}", dir.display())));
+fn save_full(cluster: &dyn Followed, dir: &Path) -> Result<(Milestone, Contents)> {
+    let (unnamed, began) = (dir.join(UNNAMED_FULL), SystemTime::now());
     let contents = instalments::save(cluster, &unnamed, |_| {}).map_err(|error| cluster.passing(error))?;
-    let mut archive = Archive::open(dir)?;
-    let taken = milestone_of(&unnamed)?.ok_or_else(|| archive.unusable("its new backup has no position"))?;
-    let named = fs::rename(&unnamed, archive.path(taken.position, FULL));
-    named.and_then(|()| crate::os::sync_all(&File::open(dir)?)).map_err(cannot_change())?;
-    archive.fulls.insert(taken.position);
-    if let Some(&oldest) = keep.and_then(|keep| archive.fulls.iter().nth_back(keep.get() - 1)) {
-        let fulls = archive.fulls.range(..oldest).map(|&full| archive.path(full, FULL));
-        let mut changes = archive.changes.range(..=oldest);
-        changes.next_back();
-        let mut old = fulls.chain(changes.map(|&from| archive.path(from, CHANGES)));
-        old.try_for_each(fs::remove_file).map_err(cannot_change())?;
-    }
-    Ok((taken, contents))
+    File::open(&unnamed).and_then(|file| file.set_modified(began)).map_err(cannot_change(dir))?;
+    Ok((milestone_of(&unnamed)?.expect("a snapshot has a position"), contents))
 }

@@ -96,16 +96,21 @@ pub(crate) fn save(cluster: &dyn Followed, file: &Path, starts_over: impl Fn(&st
 }
 
 fn in_instalments(cluster: &dyn Followed, lease: &mut PatchLease, mut draft: Draft) -> Result<Contents> {
-    let PatchPage { page, id_keys, .. } = cluster.page(None)?;
+    let PatchPage { page, id_keys } = cluster.page(None)?;
     let FeedPage::Commits { next: start, .. } = page else { unreachable!("the present is never refused") };
     let (hasher, spool, goal) = (Hasher::with_keys(id_keys), draft.scratch()?, OnceLock::new());
     let instalments = std::thread::scope(|threads| {
         let fetching = threads.spawn(|| fetch_patches(cluster, start, &goal, &spool));
         let instalments = download(cluster, lease, &draft, hasher, || fetching.is_finished());
-        goal.get_or_init(|| {
-            instalments.as_ref().ok().and_then(|all| all.last()).map_or(start, |last| last.taken.position)
-        });
-        fetching.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(instalments)
+        // An instalment that has all needs no patch.
+        let last_of_several = instalments.iter().flat_map(|all| all.iter().skip(1)).last();
+        goal.get_or_init(|| last_of_several.map_or(start, |last| last.taken.position));
+        let fetched = fetching.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        if instalments.as_ref().is_ok_and(|all| all.len() == 1) {
+            instalments
+        } else {
+            fetched.and(instalments)
+        }
     })?;
     let place_of = |object| instalments.partition_point(|it| it.end.is_some_and(|end| end <= object));
     let taken = instalments.last().expect("one has ended the download").taken;
@@ -117,14 +122,17 @@ fn in_instalments(cluster: &dyn Followed, lease: &mut PatchLease, mut draft: Dra
             .flat_map(|(end, it)| pages_before(it, end, hasher)))
     };
     let state = Patched::new(hasher, &full, &|take| {
-        each_commit(&spool, |commit| {
-            for patch in patches(commit).filter(|_| commit.position <= taken.position) {
-                let patch = patch?;
-                if commit.position > instalments[place_of(patch.object)].taken.position {
-                    take(commit, patch)?;
+        let spool = (instalments.len() > 1).then_some(&spool);
+        spool.into_iter().try_for_each(|spool| {
+            each_commit(spool, |commit| {
+                for patch in patches(commit).filter(|_| commit.position <= taken.position) {
+                    let patch = patch?;
+                    if commit.position > instalments[place_of(patch.object)].taken.position {
+                        take(commit, patch)?;
+                    }
                 }
-            }
-            Ok(())
+                Ok(())
+            })
         })
     })?;
     encode(Some(taken), state.pages()?, |bytes| draft.append(&bytes))?;
@@ -142,7 +150,7 @@ fn download(
     loop {
         let mut file = draft.scratch()?;
         let downloaded = cluster.download(first, &mut |bytes| {
-            if lease.is_due() || is_in_vain() {
+            if lease.is_due() || !instalments.is_empty() && is_in_vain() {
                 return Err(Error::BackupInterrupted("it has outlasted its patches".into()));
             }
             file.write_all(bytes).map_err(Error::io(CANNOT_KEEP))
@@ -186,7 +194,7 @@ fn fetch_patches(
     let mut failures = 0;
     while goal.get().is_none_or(|&goal| reached < goal) {
         match cluster.page(Some(reached)).map(|it| it.page) {
-            Ok(FeedPage::Commits { commits, next }) => {
+            Ok(FeedPage::Commits { commits, next, .. }) => {
                 let page = postcard::to_stdvec(&commits).expect("a vector grows");
                 let written =
                     spool.write_all(&page.len().to_le_bytes()).and_then(|()| spool.write_all(&page));
@@ -332,5 +340,43 @@ mod tests {
             node.end_stale_leases(&node.runtime().view().unwrap(), lasted);
             assert_eq!(has_patches(), keeps_them);
         }
+    }
+
+    /// Only its first download breaks off, but it never has the patches.
+    struct Outpaced(Harbor, AtomicU32);
+
+    impl Followed for Outpaced {
+        fn keep_patches(&self) -> Result<()> {
+            unreachable!("only an archive asks for that")
+        }
+
+        fn page(&self, after: Option<Position>) -> Result<PatchPage> {
+            let present = Followed::page(&self.0, None)?;
+            let dropped = FeedPage::Refused(harbor_core::feed::FeedRefusal::TooOld);
+            self.1.fetch_add(after.is_some().into(), SeqCst);
+            Ok(if after.is_some() { PatchPage { page: dropped, ..present } } else { present })
+        }
+
+        fn download(&self, first: ObjectId, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+            if !self.0.admin().feed_policy()?.has_patches() {
+                return Err(Error::BackupInterrupted("a change of view".into()));
+            }
+            while self.1.load(SeqCst) == 0 {
+                std::thread::yield_now();
+            }
+            self.0.download(first, sink)
+        }
+
+        fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> Result<()> {
+            self.0.swap_lease(old, new)
+        }
+    }
+
+    #[test]
+    fn bug_3166_an_instalment_that_has_all_needs_no_patches() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Harbor::open(dir.path().join("node")).unwrap();
+        node.atomically(|tx| tx.set_raw("berth", "Aurora")).unwrap();
+        assert_eq!(save(&Outpaced(node, 0.into()), &dir.path().join("backup"), |_| {}).unwrap().keys, 1);
     }
 }

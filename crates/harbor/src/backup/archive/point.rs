@@ -32,7 +32,7 @@ impl RestorePoint {
 
     pub(super) fn is_reached_at(self, state: Milestone) -> bool {
         match self {
-            RestorePoint::Latest => true,
+            RestorePoint::Latest => false,
             RestorePoint::UnixMillis(time) => state.unix_millis >= time,
             RestorePoint::Position(position) => state.position >= position,
         }

@@ -3,9 +3,9 @@
 //! A restore or a flush is many transactions, and clients commit between them. So a point in their midst has **each key as clients
 //! could last see it**: gone if a flush has deleted it, as it was before if a restore has shut them out of it, and else as it is stored.
 
+use super::changes::{self, ChangesHead};
 use super::patched::{Patched, marker_in, misfit, patches};
 use super::point::RestorePoint;
-use super::{Chain, changes};
 use crate::backup::file::Reader;
 use crate::backup::format::Milestone;
 use crate::backup::save::encode;
@@ -16,7 +16,9 @@ use crate::error::Result;
 use crate::feed::Position;
 use harbor_core::feed::NotedCommit;
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+type Chain = [(PathBuf, ChangesHead)];
 
 /// What a first reading of the changes shows.
 pub(super) struct Plan<'a> {
@@ -26,8 +28,9 @@ pub(super) struct Plan<'a> {
     /// The last commit that is to be applied, or the full backup.
     pub reached: Milestone,
     unfinished: Option<Unfinished>,
-    /// Whether a commit follows the point.
-    pub has_passed_point: bool,
+    /// The commits on either side of the point. The full backup may stand for the first.
+    pub last_before: Position,
+    pub first_left_out: Option<Position>,
 }
 
 /// What is under way, while clients are served.
@@ -43,11 +46,14 @@ impl<'a> Plan<'a> {
         let hasher = Hasher::with_keys(chain[0].1.id_keys);
         let markers_object = hasher.id(MARKER);
         let (mut reached, mut unfinished, mut markers_bucket) = (start, None, Vec::new());
-        let flow = each_commit(chain, start.position, |commit| {
+        let (mut last_before, mut first_left_out) = (start.position, None);
+        each_commit(chain, start.position, |commit| {
             let state = Milestone { position: commit.position, unix_millis: commit.date };
             if point.is_passed_at(state) {
+                first_left_out = Some(commit.position);
                 return Ok(Break(()));
             }
+            last_before = commit.position;
             for patch in patches(commit) {
                 let patch = patch?;
                 if patch.object == markers_object {
@@ -66,9 +72,8 @@ impl<'a> Plan<'a> {
             };
             reached = state;
             Ok(Continue(()))
-        });
-        let has_passed_point = flow?.is_break();
-        Ok(Plan { start: start.position, chain, hasher, reached, unfinished, has_passed_point })
+        })?;
+        Ok(Plan { start: start.position, chain, hasher, reached, unfinished, last_before, first_left_out })
     }
 
     /// Writes a backup of the state that it has reached. That is the same each time, so a restore can be repeated.
@@ -98,32 +103,40 @@ impl<'a> Plan<'a> {
         full: &'f dyn Fn() -> Result<Reader>,
     ) -> Result<Patched<'f, Reader>> {
         Patched::new(self.hasher, full, &|take| {
-            let flow = each_commit(self.chain, self.start, |commit| {
+            each_commit(self.chain, self.start, |commit| {
                 if commit.position > last {
                     return Ok(Break(()));
                 }
                 patches(commit).try_for_each(|patch| take(commit, patch?)).map(Continue)
-            });
-            flow.map(drop)
+            })
         })
     }
 }
 
+/// Damage is an error, unless it lies among the commits that are not wanted.
 fn each_commit(
     chain: &Chain,
     after: Position,
     mut take: impl FnMut(&NotedCommit) -> Result<ControlFlow<()>>,
-) -> Result<ControlFlow<()>> {
-    for (path, head) in chain {
+) -> Result<()> {
+    for (path, head) in chain.iter().filter(|(_, head)| head.newest.is_none_or(|it| it.position > after)) {
+        let mut intact = Ok(());
         for page in changes::pages(path, head)? {
-            for commit in page?.iter().filter(|commit| commit.position > after) {
+            let Ok(page) = page else {
+                intact = intact.and(page.map(drop));
+                continue;
+            };
+            std::mem::replace(&mut intact, Ok(()))
+                .or_else(|damage| if page.earlier_end <= after { Ok(()) } else { Err(damage) })?;
+            for commit in page.commits.iter().filter(|commit| commit.position > after) {
                 if take(commit)?.is_break() {
-                    return Ok(Break(()));
+                    return Ok(());
                 }
             }
         }
+        intact?;
     }
-    Ok(Continue(()))
+    Ok(())
 }
 
 /// Whether its restore or flush may have written or deleted anything.

@@ -7,7 +7,7 @@ mod restore;
 mod save;
 
 pub(crate) use restore::take_step;
-pub use restore::{abort_restore, restore};
+pub use restore::{abort_restore, restore, unfinished_latest};
 pub use save::save_tables;
 pub(crate) use save::{download, stream, stream_from, stream_tables};
 

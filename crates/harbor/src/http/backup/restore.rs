@@ -4,8 +4,10 @@ use super::{RETRY_PAUSE, TIMEOUT};
 use crate::backup::attempt::{self, Attempt, take_roots, withheld};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
+use crate::backup::subject::Subject;
 use crate::backup::{CheckedFile, Contents, Excerpt, Obstacle, RestoreMode, Restored, check_rereadable};
 use crate::encoding::envelope::unix_millis;
+use crate::feed::Position;
 use crate::http::{Client, NoAuthority};
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
@@ -36,12 +38,13 @@ enum RestoreStep {
     BeginAttempt {
         mode: RestoreMode,
         contents: Contents,
-        prefix: Option<Vec<u8>>,
+        subject: Subject,
         order: RestoreOrder,
     },
     WriteIn(Attempt, Vec<Entry>),
     FinishAttempt(Attempt),
     AskLastOrder,
+    AskSubject,
     AbortAttempt(RestoreOrder),
     /// As of that Unix time.
     CountLive(Attempt, i64),
@@ -56,6 +59,7 @@ enum StepOutcome {
     /// By another command. No repeat can change that.
     Ended,
     LastOrder(u64),
+    Unfinished(Option<Subject>),
     Counted(u64),
 }
 
@@ -66,10 +70,10 @@ pub async fn restore(
     mode: RestoreMode,
     progress: impl Fn(u64),
 ) -> Result<Restored> {
-    let (file, contents, prefix) = (excerpt.path(), excerpt.contents(), excerpt.prefix());
+    let (file, contents, prefix) = (excerpt.path(), excerpt.contents(), &excerpt.subject().prefix);
     check_rereadable(file).context("nothing was written")?;
     let order = new_order(client).await.context("nothing was written")?;
-    let begin = RestoreStep::BeginAttempt { mode, contents, prefix: prefix.map(Vec::from), order };
+    let begin = RestoreStep::BeginAttempt { mode, contents, subject: excerpt.subject().clone(), order };
     let doubt = match mode {
         RestoreMode::Exact => {
             "keys may have been deleted, if `harbor status` says that the cluster now refuses clients"
@@ -108,6 +112,14 @@ pub async fn abort_restore(client: &Client) -> Result<bool> {
             bail!("another command has begun or aborted a restore meanwhile; see `harbor status`")
         }
         outcome => Ok(matches!(outcome, StepOutcome::Taken)),
+    }
+}
+
+/// Which state an unfinished restore is of, if that was asked for an archive's latest.
+pub async fn unfinished_latest(client: &Client) -> Result<Option<Position>> {
+    match take_anywhere(client, 0, RestoreStep::AskSubject).await.context("no node has answered")? {
+        StepOutcome::Unfinished(subject) => Ok(subject.and_then(|subject| subject.latest)),
+        _ => bail!("the node has answered another question"),
     }
 }
 
@@ -293,11 +305,12 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
 
 fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepOutcome> {
     match step {
+        RestoreStep::AskSubject => return Subject::unfinished(harbor).map(StepOutcome::Unfinished),
         RestoreStep::AskLastOrder => return RestoreOrder::last(harbor).map(StepOutcome::LastOrder),
-        RestoreStep::BeginAttempt { mode, contents, prefix, order } => {
+        RestoreStep::BeginAttempt { mode, contents, subject, order } => {
             let begun = match attempt::obstacle(harbor, contents, mode)? {
                 Some(obstacle) => Err(obstacle),
-                None => Attempt::begin(harbor, (id, prefix.as_deref()), mode, order)?,
+                None => Attempt::begin(harbor, (id, &subject), mode, order)?,
             };
             return Ok(begun.map_or_else(StepOutcome::Refused, StepOutcome::Begun));
         }

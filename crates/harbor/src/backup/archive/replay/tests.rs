@@ -160,7 +160,7 @@ fn a_moment_in_the_restore_of_a_prefix_has_its_keys_from_before_and_all_that_cli
         push(tx, "yard:queue", LONG..2 * LONG)
     };
     node.atomically(spoil).unwrap();
-    let backup = (excerpt.contents().id, excerpt.prefix());
+    let backup = (excerpt.contents().id, excerpt.subject());
     let attempt = Attempt::begin(node, backup, RestoreMode::Exact, RestoreOrder::new(None)).unwrap().unwrap();
     // Both add to the garbage list.
     let write = |tx: &mut Tx| tx.set_raw("gate:1", "new").and(tx.delete_raw("gate:gone").map(drop));

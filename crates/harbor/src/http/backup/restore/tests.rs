@@ -17,7 +17,12 @@ fn request(node: &Harbor, step: fn(RestoreOrder) -> RestoreStep) -> Bytes {
 }
 
 fn begin(order: RestoreOrder) -> RestoreStep {
-    RestoreStep::BeginAttempt { mode: RestoreMode::Overwrite, contents: CONTENTS, prefix: None, order }
+    RestoreStep::BeginAttempt {
+        mode: RestoreMode::Overwrite,
+        contents: CONTENTS,
+        subject: Default::default(),
+        order,
+    }
 }
 
 fn begun(node: &Harbor, request: &[u8]) -> Attempt {
