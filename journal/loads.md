@@ -26,7 +26,9 @@ The index entries that a batch puts off are too many for a receipt. They stay in
 | A hidden key for the place | A guest may write none that lasts |
 | **A plain key, named by a digest of the queue's name and items** | It is written with each batch, and flushed with the data. The import deletes all such keys at its very end, as a queue that is done must stay so while others are not |
 
-What remains: a run that is killed after that last deletion has finished, though it never said so. And a queue that somebody deletes between two runs looks as if workers had emptied it. The second run says that it went on, and `--overwrite` begins anew.
+It says "Imported" before that deletion, and succeeds even if that fails: a run that seemed cut short would be repeated.
+
+What remains: a queue that somebody deletes between two runs looks as if workers had emptied it. The second run says that it went on, and `--overwrite` begins anew.
 
 ## A stream with a writer
 | Option | Verdict |

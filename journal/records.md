@@ -72,4 +72,5 @@ The delimiter was first the one that gave the widest header. Values with bars in
 | A table's export, in a cluster that lacks its type | The types in a heading, or in one row; `$exact` | **`$exact`,** for each row that would be misread. It needs no new form, and outlasts sorting and deleting rows. It costs a long last cell in each row with a text of digits, or a `None` for a text |
 
 We imported one small file in 82 forms of CSV and 59 of JSON lines, as people and spreadsheets save them. Into a table with a type, each gave the same rows, or was refused with its line or column named.
+Of 450 drawn exports of format 31, in JSON lines, CSV and TSV, each gives its rows again.
 With no type, five forms of CSV were stored as they were written, and so differed: a date as a serial number, full-width digits, a currency sign, other headings, and a further column. Nothing in such a file tells those from data.

@@ -54,10 +54,11 @@ impl Node {
     }
 
     #[staticmethod]
-    fn connect(py: Python, url: &str) -> PyResult<Node> {
+    fn connect(py: Python, url: String) -> PyResult<Node> {
         refuse_at_exit()?;
         watch_for_forks();
-        Ok(Node(ParentOnly::new(blocking(py, || Harbor::connect(url))?)))
+        let connect = move || Harbor::connect(&url);
+        Ok(Node(ParentOnly::new(on_thread(py, "harbor-connect", connect)?)))
     }
 
     fn id(&self) -> PyResult<u16> {
@@ -166,9 +167,11 @@ impl Node {
         Ok(Answers::new(Source::Follow(self.0.get()?.follow(&Object::new(key)))))
     }
 
-    fn watch(&self, py: Python, prefix: &[u8], is_wanted: bool) -> PyResult<()> {
-        let admin = self.0.get()?.admin();
-        blocking(py, || if is_wanted { admin.watch(prefix) } else { admin.unwatch(prefix) })
+    fn watch(&self, py: Python, prefix: Vec<u8>, is_wanted: bool) -> PyResult<()> {
+        self.on_thread(py, "harbor-watch", move |harbor| match is_wanted {
+            true => harbor.admin().watch(prefix),
+            false => harbor.admin().unwatch(prefix),
+        })
     }
 
     fn subscribe(&self, channels: Vec<Vec<u8>>, prefix: Vec<u8>) -> PyResult<Answers> {
@@ -193,25 +196,35 @@ impl Node {
 }
 
 impl Node {
-    /// Waits for work that may take long, and stays open to Ctrl-C.
     fn on_thread<T: Send + 'static>(
         &self,
         py: Python,
         name: &str,
         work: impl FnOnce(&Harbor) -> Result<T> + Send + 'static,
     ) -> PyResult<T> {
-        if is_in_body() {
-            return Err(to_exception(py, Error::Nested));
-        }
-        let (harbor, (end, ended)) = (self.0.get()?.clone(), mpsc::channel());
-        std::thread::Builder::new().name(name.into()).spawn(move || end.send(work(&harbor)))?;
-        let ended = Mutex::new(ended);
-        loop {
-            match blocking(py, || Ok(ended.lock().recv_timeout(SIGNAL_CHECK)))? {
-                Ok(result) => return result.map_err(|error| to_exception(py, error)),
-                Err(RecvTimeoutError::Timeout) => py.check_signals().and_then(|()| self.0.get().map(drop))?,
-                Err(RecvTimeoutError::Disconnected) => return Err(to_exception(py, Failure::Unknown.into())),
-            }
+        let harbor = self.0.get()?.clone();
+        on_thread(py, name, move || work(&harbor))
+    }
+}
+
+/// Waits for work that may take long, and stays open to Ctrl-C.
+fn on_thread<T: Send + 'static>(
+    py: Python,
+    name: &str,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> PyResult<T> {
+    if is_in_body() {
+        return Err(to_exception(py, Error::Nested));
+    }
+    let (end, ended) = mpsc::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || end.send(work()))?;
+    // A signal's handler may fork, and the child has no such thread.
+    let (ended, here) = (Mutex::new(ended), ParentOnly::new(()));
+    loop {
+        match blocking(py, || Ok(ended.lock().recv_timeout(SIGNAL_CHECK)))? {
+            Ok(result) => return result.map_err(|error| to_exception(py, error)),
+            Err(RecvTimeoutError::Timeout) => py.check_signals().and_then(|()| here.get().map(drop))?,
+            Err(RecvTimeoutError::Disconnected) => return Err(to_exception(py, Failure::Unknown.into())),
         }
     }
 }

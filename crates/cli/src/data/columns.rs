@@ -14,7 +14,7 @@ pub struct Keys<'a> {
 }
 
 /// Its other columns, as they are for the values of one type.
-pub struct Values<'a> {
+struct Values<'a> {
     keys: &'a Keys<'a>,
     /// If the values are no records, there is one.
     columns: Vec<Column>,
@@ -75,7 +75,7 @@ impl<'a> Keys<'a> {
     }
 
     /// The key of a row, which is all that it takes to find the type of its value.
-    pub fn of(&self, row: &StringRecord) -> Result<Value, String> {
+    fn of(&self, row: &StringRecord) -> Result<Value, String> {
         self.read(row, exported(self.sheet.exact(), row)?.as_ref(), Habits::default())
     }
 
@@ -98,11 +98,11 @@ impl<'a> Keys<'a> {
 }
 
 impl<'a> Values<'a> {
-    /// For those rows that are of this type.
-    pub fn new(
+    /// For these rows, which are of this type.
+    fn new(
         keys: &'a Keys,
         of: &ValueType,
-        is_of_it: impl Fn(&StringRecord) -> bool,
+        rows: impl Iterator<Item = &'a StringRecord>,
     ) -> Result<Values<'a>> {
         let (sheet, exact) = (keys.sheet, keys.sheet.exact());
         let others = Vec::from_iter(sheet.columns().filter(|&(at, _)| !keys.has(at) && Some(at) != exact));
@@ -153,13 +153,12 @@ impl<'a> Values<'a> {
         }
         let columns =
             found.into_iter().map(|(at, field)| Column::new(sheet, at, field)).collect::<Result<Vec<_>>>()?;
-        let rows = sheet.good_rows().map(|(_, row)| row).filter(|row| is_of_it(row));
         let habits = habits(sheet, &Vec::from_iter(keys.columns.iter().chain(&columns)), rows);
         Ok(Values { keys, columns, is_record, strays, exact, habits })
     }
 
     /// A row's key and value. If it has the line that was exported, each cell that nobody has edited stays as that has it.
-    pub fn line(&self, row: &StringRecord) -> Result<FileLine, String> {
+    fn line(&self, row: &StringRecord) -> Result<FileLine, String> {
         let exported = exported(self.exact, row)?;
         if exported.is_none() {
             self.keys.sheet.check_is_data(row)?;
@@ -214,7 +213,7 @@ impl<'a> Values<'a> {
     }
 
     /// How it reads the columns that no type has told it of.
-    pub fn inferred(&self) -> Vec<String> {
+    fn inferred(&self) -> Vec<String> {
         let key = self.keys.columns.iter().map(|it| ("the key ", it));
         let inferred = key.chain(self.columns.iter().map(|it| ("", it))).filter(|(_, it)| it.is_inferred);
         inferred
@@ -305,19 +304,17 @@ fn infer(sheet: &Sheet, at: usize) -> Result<ValueType> {
     if of.alternatives().contains(&&ValueType::Float) && typed.clone().any(|(_, cell)| has_last_zero(cell)) {
         return Ok(ValueType::Text);
     }
+    let number = |cell: &str| Number::parse(cell.trim());
     let is_odd = |cell: &str| {
-        Number::parse(cell.trim())
-            .is_some_and(|it| it.is_dressed || cell.trim() != cell || it.is_doubtful && it.mark == Some(','))
+        cell.trim() != cell
+            || number(cell).is_some_and(|it| it.is_dressed || it.is_doubtful && it.mark == Some(','))
     };
-    let is_surely_one = |cell: &str| {
-        cells::is_like_no_text(cell)
-            || cell.contains([',', '.'])
-                && !cell.ends_with(|it: char| !it.is_ascii_digit())
-                && Number::parse(cell).is_some_and(|it| it.mark.is_some())
-    };
+    // Groups of digits alone may be telephone numbers.
+    let is_surely_one =
+        |cell: &str| cells::is_like_no_text(cell) || number(cell).is_some_and(|it| it.mark.is_some());
     let are_numbers = of == ValueType::Text
         && !sheet.is_like_export
-        && typed.clone().all(|(_, cell)| Number::parse(cell.trim()).is_some())
+        && typed.clone().all(|(_, cell)| number(cell).is_some())
         && typed.clone().any(|(_, cell)| is_surely_one(cell.trim()));
     if let Some((line, cell)) = typed.find(|(_, cell)| are_numbers && is_odd(cell)) {
         bail!(
@@ -372,21 +369,23 @@ pub fn for_each_line<'a>(
     mut take: impl FnMut(usize, Result<FileLine, String>) -> Result<()>,
 ) -> Result<Vec<String>> {
     let type_of = |row: &StringRecord| type_of(&keys.of(row).unwrap_or(Value::Null));
-    let mut known = Vec::<(&ValueType, Values)>::new();
-    for (number, row) in &keys.sheet.rows {
-        let row = match row {
-            Ok(row) => row,
+    let rows =
+        keys.sheet.rows.iter().map(|(number, row)| (*number, row.as_ref().map(|row| (row, type_of(row)))));
+    let (rows, mut known) = (Vec::from_iter(rows), Vec::<(&ValueType, Values)>::new());
+    for &(number, row) in &rows {
+        let (row, of) = match row {
+            Ok(typed) => typed,
             Err(problem) => {
-                take(*number, Err(problem.clone()))?;
+                take(number, Err(problem.clone()))?;
                 continue;
             }
         };
-        let of = type_of(row);
         let nth = known.iter().position(|(it, _)| std::ptr::eq(*it, of)).unwrap_or(known.len());
         if nth == known.len() {
-            known.push((of, Values::new(keys, of, |row| std::ptr::eq(type_of(row), of))?));
+            let alike = rows.iter().filter_map(|(_, row)| row.ok()).filter(|it| std::ptr::eq(it.1, of));
+            known.push((of, Values::new(keys, of, alike.map(|(row, _)| row))?));
         }
-        take(*number, known[nth].1.line(row))?;
+        take(number, known[nth].1.line(row))?;
     }
     Ok(known.iter().find(|(of, _)| is_open(of)).map(|(_, values)| values.inferred()).unwrap_or_default())
 }

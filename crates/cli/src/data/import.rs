@@ -3,7 +3,6 @@
 use super::columns::{Keys, fields_of, for_each_line, is_open};
 use super::sheet::Sheet;
 use super::{Connection, FileFormat, without_controls};
-use crate::operate::show;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harbor::collections::{AnyKey, Item};
 use harbor::records::{
@@ -13,6 +12,7 @@ use harbor::records::{
 use harbor::{Harbor, Table};
 use harbor_admin::progress;
 use harbor_admin::words::{self, count, thousands};
+use std::io::Write;
 use std::path::PathBuf;
 
 /// So many bad lines are named.
@@ -91,8 +91,19 @@ fn import(args: &ImportArgs) -> Result<()> {
         anyhow!(error).context(format!("the import stopped after {done} of {all}. Those stay{cure}"))
     })?;
     drop(bar);
-    show(format_args!("Imported {}.", count(values, "value")))?;
-    inferred.into_iter().chain(remarks(&load.findings)).try_for_each(|it| show(without_controls(&it)))
+    // Whatever fails from here on, the import has not, and must not be taken for one that was cut short.
+    let said = [format!("Imported {}.", count(values, "value"))]
+        .into_iter()
+        .chain(inferred)
+        .chain(remarks(&load.findings));
+    _ = writeln!(std::io::stdout(), "{}", without_controls(&Vec::from_iter(said).join("\n")));
+    if let Err(error) = load.forget_places() {
+        _ = writeln!(
+            std::io::stderr(),
+            "Its keys harbor:import:... may be left, and can be deleted: {error}"
+        );
+    }
+    Ok(())
 }
 
 /// Also returns how it has read the columns, if no type has told it.

@@ -68,7 +68,10 @@ impl Sheet {
                 || raw.trim().contains(['\n', '\r']) && raw.matches('"').count() % 2 == 1
             {
                 Err("a quote is not closed".into())
-            } else if filled(&record) == 0 {
+            } else if filled(&record) == 0
+                && !(is_like_export && record.len() >= width && !record[0].is_empty())
+            {
+                // But an export of format 31 has a row whose key is a space just so.
                 continue;
             } else if record.len() < width {
                 Err(format!("it has {} cells, and the header {width}", record.len()))
@@ -131,7 +134,7 @@ impl Sheet {
             return Err("it repeats the header".into());
         }
         let mut cells = row.iter().map(str::trim).filter(|it| !it.is_empty());
-        let Some(first) = cells.next() else { return Err("it is empty".into()) };
+        let Some(first) = cells.next() else { return Ok(()) };
         let is_last =
             self.rows.len() > 2 && self.rows.last().is_some_and(|(_, last)| last.as_ref() == Ok(row));
         let is_number = |cell| super::spelling::Number::parse(cell).is_some();

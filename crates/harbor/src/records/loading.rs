@@ -140,8 +140,13 @@ impl Load {
 impl ComparedLoad {
     /// Writes it all. Others may have written since the comparison, so an error may still name a line.
     pub fn store(&self, progress: impl Fn(usize) + Sync) -> Result<()> {
-        let Load { harbor, existing, jobs } = &self.load;
-        self.load.for_each_job(|job| job.store(harbor, *existing, &self.findings, &progress))?;
+        let Load { harbor, existing, .. } = &self.load;
+        self.load.for_each_job(|job| job.store(harbor, *existing, &self.findings, &progress))
+    }
+
+    /// Once all is stored, and its user knows that. From here on, another run would add the queues' items again.
+    pub fn forget_places(&self) -> Result<()> {
+        let Load { harbor, jobs, .. } = &self.load;
         let places = jobs.iter().filter_map(|job| match &job.target {
             Destination::Queue(queue) => Some(queue.place_key().to_vec()),
             _ => None,

@@ -33,7 +33,8 @@ fn compared(harbor: &Harbor, existing: Existing, lines: impl Iterator<Item = Val
 }
 
 fn import(harbor: &Harbor, existing: Existing, lines: impl Iterator<Item = Value>) -> Result<()> {
-    compared(harbor, existing, lines)?.store(drop)
+    let load = compared(harbor, existing, lines)?;
+    load.store(drop).and_then(|()| load.forget_places())
 }
 
 /// `check` gets what the job and the rival have returned. Returns how many steps the job has.

@@ -134,6 +134,13 @@ fn bug_3019_only_the_cells_that_somebody_has_edited_change() {
 }
 
 #[test]
+fn bug_3020_a_row_of_blanks_in_an_export_of_format_31_is_a_row() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run(&import(&cluster, "a.csv", "key,value\n ,\n,\n  \nb,text\n", "--table notes"));
+    assert!(cluster.run("get notes").lines().map(|it| it.contains(r#""key":" ""#)).eq([true, false]));
+}
+
+#[test]
 fn bug_3078_stored_bytes_and_the_files_own_types_are_checked_too() {
     let cluster = with_fees();
     let guest = guest(&cluster);
