@@ -6,7 +6,7 @@ use super::{Connection, FileFormat, without_controls};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use harbor::collections::{AnyKey, Item};
 use harbor::records::{
-    Definition, Existing, FileLine, Findings, Import, Json, SharedTypes, TableTypes, Trust, Unfit, Value,
+    Definition, Existing, FileLine, Import, Json, LoadFindings, SharedTypes, TableTypes, Trust, Unfit, Value,
     ValueType, check_integers, to_text,
 };
 use harbor::{Harbor, Table};
@@ -126,7 +126,7 @@ fn check(args: &ImportArgs, harbor: &Harbor, text: &str) -> Result<(Import, Opti
     checking.verdict().map(|()| (checking.import, inferred))
 }
 
-fn remarks(Findings { keep_expiry, resumed, .. }: &Findings) -> impl Iterator<Item = String> {
+fn remarks(LoadFindings { keep_expiry, resumed, .. }: &LoadFindings) -> impl Iterator<Item = String> {
     let expiry = keep_expiry.iter().min().map(|first| {
         let (keys, first) = (count(keep_expiry.len(), "key"), words::key(first));
         format!("The file's expiry was not given to {keys} that the cluster had already, such as {first:?}.")

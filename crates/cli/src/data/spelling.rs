@@ -122,8 +122,8 @@ impl Moment {
     pub fn shown_order(&self) -> Option<Order> {
         match self.pair {
             _ if self.order.is_some() || !self.has_year_last => None,
-            [(13..), ..=12] => Some(Order::DayFirst),
-            [..=12, (13..)] => Some(Order::MonthFirst),
+            [13..=31, 1..=12] => Some(Order::DayFirst),
+            [1..=12, 13..=31] => Some(Order::MonthFirst),
             _ => None,
         }
     }

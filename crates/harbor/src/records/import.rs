@@ -2,10 +2,11 @@
 
 use super::item_of;
 use super::line::{Definition, FileLine, Json, as_type_has};
-use super::loading::{Destination, Existing, Load, LoadJob, Wanted};
+use super::loading::{Destination, Load, LoadJob};
 use super::sequences::{QueueLoad, StreamLoad};
 use super::shared_types::{SHARED_TYPES, SharedTypes};
 use super::table::key_of;
+use super::wanted::{Existing, Wanted};
 use crate::api::Harbor;
 use crate::collections::{AnyKey, Item, Map, StreamId};
 use crate::encoding::database::{Database, REDIS_RESERVED};

@@ -7,6 +7,7 @@
 
 use super::line::Definition;
 use super::sequences::{QueueLoad, StreamLoad};
+use super::wanted::{Existing, Wanted, of_another_kind, unfit};
 use crate::api::Harbor;
 use crate::api::batches::Batches;
 use crate::api::in_batches;
@@ -33,38 +34,21 @@ pub struct Load {
     jobs: Vec<Arc<LoadJob>>,
 }
 
-/// What becomes of a value that the cluster has, if the file has another.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Existing {
-    /// It stays, and the import fails.
-    Kept,
-    Replaced,
-}
-
 /// A [`Load`] against which the cluster has nothing to say.
 pub struct ComparedLoad {
     load: Load,
-    pub findings: Findings,
+    pub findings: LoadFindings,
 }
 
 /// What a comparison has found that stops nothing.
 #[derive(Default)]
-pub struct Findings {
+pub struct LoadFindings {
     /// The keys that are there already, and so do not get the file's expiry.
     pub keep_expiry: Vec<Vec<u8>>,
     /// The keys that say how far an earlier run had come with a queue.
     pub resumed: Vec<Vec<u8>>,
     /// By the name of a table, the places of the rows that pass a unique value to one another.
     swaps: BTreeMap<Vec<u8>, BTreeSet<usize>>,
-}
-
-/// What one line is to store.
-pub(super) struct Wanted {
-    pub line: usize,
-    /// Of a plain key its bytes, and of a queue's item its place.
-    pub key: AnyKey,
-    pub item: Item,
-    pub expires: Option<i64>,
 }
 
 /// A collection, or some plain keys.
@@ -114,7 +98,7 @@ impl Load {
     /// It writes nothing, and fails with the number of a line that the cluster would refuse. `progress` is told the size of
     /// each batch that is done.
     pub fn compare(self, progress: impl Fn(usize) + Sync) -> Result<ComparedLoad> {
-        let findings = Mutex::<Findings>::default();
+        let findings = Mutex::<LoadFindings>::default();
         self.for_each_job(|job| {
             let found = job.compare(&self.harbor, self.existing, &progress)?;
             findings.lock().extend(found);
@@ -161,8 +145,8 @@ impl ComparedLoad {
     }
 }
 
-impl Findings {
-    fn extend(&mut self, more: Findings) {
+impl LoadFindings {
+    fn extend(&mut self, more: LoadFindings) {
         self.keep_expiry.extend(more.keep_expiry);
         self.resumed.extend(more.resumed);
         more.swaps.into_iter().for_each(|(table, rows)| self.swaps.entry(table).or_default().extend(rows));
@@ -175,8 +159,8 @@ impl LoadJob {
         harbor: &Harbor,
         existing: Existing,
         progress: &dyn Fn(usize),
-    ) -> Result<Findings> {
-        let mut findings = Findings::default();
+    ) -> Result<LoadFindings> {
+        let mut findings = LoadFindings::default();
         self.in_batches(progress, |batch| {
             let (job, keys) = (self.clone(), self.keys(batch.clone()));
             let found = harbor
@@ -188,8 +172,8 @@ impl LoadJob {
         Ok(findings)
     }
 
-    fn compare_batch(&self, tx: &mut Tx, batch: Range<usize>, existing: Existing) -> Result<Findings> {
-        let (items, mut found) = (&self.items[batch.clone()], Findings::default());
+    fn compare_batch(&self, tx: &mut Tx, batch: Range<usize>, existing: Existing) -> Result<LoadFindings> {
+        let (items, mut found) = (&self.items[batch.clone()], LoadFindings::default());
         let kind = match &self.target {
             Destination::Keys => {
                 for it in items {
@@ -253,7 +237,7 @@ impl LoadJob {
         self: &Arc<Self>,
         harbor: &Harbor,
         existing: Existing,
-        findings: &Findings,
+        findings: &LoadFindings,
         progress: &dyn Fn(usize),
     ) -> Result<()> {
         let store_batches = || {
@@ -407,54 +391,4 @@ impl LoadJob {
 
 fn pairs(items: &[Wanted]) -> impl Iterator<Item = (AnyKey, Item)> {
     items.iter().map(|it| (it.key.clone(), it.item.clone()))
-}
-
-fn unfit(line: usize, problem: impl std::fmt::Display) -> Error {
-    Error::abort(format!("line {line}: {problem}"))
-}
-
-fn of_another_kind(kind: Kind) -> String {
-    let what = if kind.is_collection() { kind.name() } else { "plain value" };
-    format!("that key holds a {what}, which an import does not replace with another kind. Delete it first")
-}
-
-impl Wanted {
-    /// Of a plain key, or the id of a stream's entry.
-    pub fn name(&self) -> &[u8] {
-        if let AnyKey::Bytes(name) = &self.key { name } else { &[] }
-    }
-
-    pub fn agrees_with(&self, old: &Item) -> Result<()> {
-        if *old == self.item {
-            return Ok(());
-        }
-        let old = super::to_json(old);
-        Err(self.unfit(format!(
-            "the cluster has another value there, {old:.200}. --overwrite replaces such values"
-        )))
-    }
-
-    pub fn unfit(&self, problem: impl std::fmt::Display) -> Error {
-        unfit(self.line, problem)
-    }
-
-    /// Fails if what the key holds is in the way.
-    fn old_key(&self, tx: &mut Tx, existing: Existing) -> Result<Option<Envelope>> {
-        let Some((old, bytes)) = tx.live(Key::plain(self.name()), Mode::Read)? else { return Ok(None) };
-        if old.kind.is_collection() {
-            return Err(self.unfit(of_another_kind(old.kind)));
-        }
-        if existing == Existing::Kept {
-            self.agrees_with(&Item { kind: old.kind, bytes: bytes.to_vec() })?;
-        }
-        Ok(Some(old))
-    }
-
-    fn store_key(&self, tx: &mut Tx, existing: Existing) -> Result<()> {
-        if self.old_key(tx, existing)?.is_some() && existing == Existing::Kept {
-            return Ok(());
-        }
-        let envelope = Envelope { kind: self.item.kind, expires: self.expires, mark: None };
-        tx.set_stored(self.name(), Some((envelope, &self.item.bytes)))
-    }
 }

@@ -11,6 +11,7 @@ mod shared_types;
 mod table;
 #[cfg(test)]
 mod tests;
+mod wanted;
 
 pub use crate::encoding::json::{check_integers, shows, to_text};
 pub use crate::encoding::value_type::{Presence, RecordField, TableTypes, Trust, ValueType};
@@ -18,9 +19,10 @@ pub use ciborium::Value;
 pub use export::{Export, Scope};
 pub use import::{Import, Unfit, users_key};
 pub use line::{Definition, FileLine, Json};
-pub use loading::{ComparedLoad, Existing, Findings, Load};
+pub use loading::{ComparedLoad, Load, LoadFindings};
 pub use shared_types::{SHARED_TYPES, SharedTypes};
 pub use table::{JsonQuery, JsonTable, key_of};
+pub use wanted::Existing;
 
 use crate::body::stack::with_room;
 use crate::collections::Item;

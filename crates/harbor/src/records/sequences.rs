@@ -1,6 +1,6 @@
 //! An import's batches for a queue and for a stream. Programs take from those and add to them meanwhile.
 
-use super::loading::{Existing, Wanted};
+use super::wanted::{Existing, Wanted};
 use crate::api::Harbor;
 use crate::api::load::LOAD_BATCH;
 use crate::body::{Object, Tx};
@@ -134,12 +134,5 @@ impl StreamLoad {
             }
         }
         Ok(())
-    }
-}
-
-impl Wanted {
-    /// Of a stream's entry.
-    pub fn id(&self) -> StreamId {
-        StreamId::ending(self.name())
     }
 }
