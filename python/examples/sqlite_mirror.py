@@ -19,9 +19,15 @@ PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS progress (position TEXT);
 -- Values are JSON. A queue's is the list of its items.
 CREATE TABLE IF NOT EXISTS keys (key BLOB PRIMARY KEY, kind TEXT, value TEXT, expires REAL);
--- What all other collections hold.
+-- What all other collections hold. A stream's are named by their ids, such as "1700000000000-12".
 CREATE TABLE IF NOT EXISTS entries (key BLOB, name, value TEXT, score REAL, PRIMARY KEY (key, name));
 """
+
+# A splice counts in the collection's own order. An id is two numbers of up to 20 digits, so its text does not sort.
+ORDERS = {
+    "sorted set": "score, name",
+    "stream": "instr(name, '-'), substr(name, 1, instr(name, '-')), length(name), name",
+}
 
 
 class MustBeginAgain(Exception):
@@ -29,7 +35,16 @@ class MustBeginAgain(Exception):
 
 
 def to_json(value: Any) -> str:
-    return json.dumps(value, ensure_ascii=False, default=repr)
+    return json.dumps(listed(value), ensure_ascii=False, default=repr)
+
+
+def listed(value: Any) -> Any:
+    """With a list of pairs for each `dict` whose keys JSON cannot hold."""
+    if isinstance(value, dict) and not any(isinstance(name, (bytes, tuple)) for name in value):
+        return {name: listed(inner) for name, inner in value.items()}
+    if isinstance(value, (dict, list, tuple)):
+        return [listed(inner) for inner in (value.items() if isinstance(value, dict) else value)]
+    return value
 
 
 def apply(db: sqlite3.Connection, change: Change[Any]) -> None:
@@ -54,16 +69,16 @@ def apply(db: sqlite3.Connection, change: Change[Any]) -> None:
         value = to_json(items)
     else:
         for edit in change.edits:
-            edit_entries(db, key, edit)
+            edit_entries(db, key, change.kind, edit)
     db.execute("REPLACE INTO keys VALUES (?, ?, ?, ?)", [key, change.kind, value, change.expires])
 
 
-def edit_entries(db: sqlite3.Connection, key: bytes, edit: Edit[Any]) -> None:
+def edit_entries(db: sqlite3.Connection, key: bytes, kind: str, edit: Edit[Any]) -> None:
     name = edit.key if isinstance(edit.key, bytes) else to_json(edit.key)
     if edit.what == "remove":
         db.execute("DELETE FROM entries WHERE key = ? AND name = ?", [key, name])
     elif edit.what == "splice":
-        ranked = "SELECT rowid FROM entries WHERE key = ? ORDER BY score, name LIMIT ? OFFSET ?"
+        ranked = f"SELECT rowid FROM entries WHERE key = ? ORDER BY {ORDERS[kind]} LIMIT ? OFFSET ?"
         db.execute(f"DELETE FROM entries WHERE rowid IN ({ranked})", [key, edit.removed, edit.skipped])
     else:
         value = to_json(edit.value) if edit.what == "put" else None

@@ -97,3 +97,41 @@ fn bug_2200_a_key_that_gives_way_to_a_collection_says_that_it_had_expired() {
     let (commits, _) = catch_up(&cluster, &format!("--after {start}"));
     assert_eq!(commits[1][0], json!({"change": "deleted", "key": "yard:lease", "had_expired": true}));
 }
+
+#[test]
+fn bug_3067_an_entry_keeps_its_order_and_a_field_that_it_names_twice() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run("feed --watch yard:");
+    let (_, start) = catch_up(&cluster, "--snapshot");
+    for fields in ["box MSKU1 crane north box MSKU2", "base64 /w==", "tier 3 box MSKU3"] {
+        cluster.redis::<String>(0, &format!("XADD yard:lifts * {fields}")).unwrap();
+    }
+    let (_, replied): (String, Vec<String>) = cluster.redis(0, &format!("CHANGES yard: {start}")).unwrap();
+    let printed = [format!("--after {start}"), "--snapshot".into()];
+    let printed = printed.map(|flags| cluster.run(&format!("changes yard: --catch-up {flags}")));
+    for text in printed.into_iter().chain([replied.concat()]) {
+        assert!(text.contains(r#"[["box","MSKU1"],["crane","north"],["box","MSKU2"]]"#), "{text}");
+        assert!(text.contains(r#"[["base64","/w=="]]"#) && text.contains(r#"{"tier":"3","box":"MSKU3"}"#));
+    }
+}
+
+#[test]
+fn bug_3068_an_expired_collection_is_deleted_though_one_of_its_kind_takes_its_place() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run("feed --watch yard:");
+    for write in ["HSET KEY holder north", "RPUSH KEY a b", "SADD KEY a", "ZADD KEY 1 a", "XADD KEY 1-1 a b"]
+    {
+        let (_, start) = catch_up(&cluster, "");
+        let key = format!("yard:{}", &write[..4]);
+        let write = write.replace("KEY", &key);
+        cluster.redis::<()>(0, &write).unwrap();
+        cluster.redis::<()>(0, &format!("PEXPIRE {key} 20")).unwrap();
+        // Any look at the key would delete it.
+        std::thread::sleep(std::time::Duration::from_millis(25));
+        cluster.redis::<()>(0, &write).unwrap();
+        let (commits, _) = catch_up(&cluster, &format!("--after {start}"));
+        let changes = Vec::from_iter(commits.iter().flat_map(|commit| commit.as_array().unwrap()));
+        let deleted = json!({"change": "deleted", "key": key, "had_expired": true});
+        assert_eq!(changes[changes.len() - 2..], [&deleted, changes[0]]);
+    }
+}

@@ -100,12 +100,19 @@ pub(crate) fn describe_key<'a>(
     parts: impl Fn() -> &'a HeldParts,
     mut note: impl FnMut(KeyNote),
 ) {
-    let had_expired = |(old, _): &(Envelope, _)| old.expires.is_some() && old.has_expired(unix_millis());
-    let deleted = || KeyNote::Deleted { had_expired: old.as_ref().is_some_and(had_expired) };
+    let had_expired =
+        old.as_ref().is_some_and(|(old, _)| old.expires.is_some() && old.has_expired(unix_millis()));
+    let deleted = || KeyNote::Deleted { had_expired };
     let Some(&(Envelope { kind, expires, .. }, ref value)) = new.as_ref() else {
         return old.iter().for_each(|_| note(deleted()));
     };
-    let alike = old.as_ref().filter(|(old, _)| old.kind == kind);
+    // A key may expire while its transaction runs. It has then gone on if it keeps that expiry, or the same parts.
+    let goes_on = |old: &Envelope, root: &Bytes| {
+        !had_expired
+            || old.expires == expires
+            || id_of(kind, root).is_some_and(|id| id_of(kind, value) == Some(id))
+    };
+    let alike = old.as_ref().filter(|(old, root)| old.kind == kind && goes_on(old, root));
     let has_same_expiry = alike.is_some_and(|(old, _)| old.expires == expires);
     let has_new_parts = || id_of(kind, value).is_some_and(|id| parts().has_changed(id));
     if has_same_expiry && alike.is_some_and(|(_, old)| old == value) && !has_new_parts() {

@@ -41,3 +41,24 @@ pub(crate) enum EditNote<'a> {
         items: Vec<&'a Bytes>,
     },
 }
+
+impl KeyNote<'_> {
+    /// Only a guest can have sent a body that is no note.
+    pub fn parse(body: &[u8]) -> KeyNote<'_> {
+        postcard::from_bytes(body).unwrap_or(KeyNote::ReadAgain)
+    }
+}
+
+/// The fields of a body that is a [`KeyNote::Edited`], with its edits one by one. `None` stands for one that is garbled.
+pub(crate) fn edits_in(
+    body: &[u8],
+) -> Option<(Kind, Option<i64>, impl Iterator<Item = Option<EditNote<'_>>>)> {
+    const EDITED: u8 = 2;
+    let ((kind, expires, count), mut rest) = postcard::take_from_bytes(body.strip_prefix(&[EDITED])?).ok()?;
+    let next = move || {
+        let edit;
+        (edit, rest) = postcard::take_from_bytes(rest).ok()?;
+        Some(edit)
+    };
+    Some((kind, expires, std::iter::repeat_with(next).take(count)))
+}

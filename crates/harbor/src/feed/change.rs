@@ -9,6 +9,9 @@ use crate::tree::stream::StreamId;
 use crate::tree::{End, sorted};
 use harbor_core::feed::{NoteSubject, NotedCommit, Notes};
 
+pub(super) const GAP: Error =
+    Error::FeedGap("a restore, or a transaction too large to describe, has followed it");
+
 /// All that one transaction has changed under a prefix.
 #[derive(Clone, Debug, PartialEq)]
 #[non_exhaustive]
@@ -61,15 +64,11 @@ impl Commit {
     /// It is a gap if anything may have changed.
     pub(crate) fn read(noted: &NotedCommit) -> Result<Commit> {
         let change = |(subject, body)| match subject {
-            NoteSubject::Name(key) => {
-                Some(Change::of(key, postcard::from_bytes(body).unwrap_or(KeyNote::ReadAgain)))
-            }
+            NoteSubject::Name(key) => Some(Change::of(key, KeyNote::parse(body))),
             NoteSubject::Everything if body == CLEARED => Some(Change::Cleared),
             _ => None,
         };
-        let changes = Notes::read(&noted.notes).map(change).collect::<Option<_>>();
-        let changes = changes
-            .ok_or(Error::FeedGap("a restore, or a transaction too large to describe, has followed it"))?;
+        let changes = Notes::read(&noted.notes).map(change).collect::<Option<_>>().ok_or(GAP)?;
         Ok(Commit { position: noted.position, unix_millis: noted.date, changes })
     }
 }
@@ -105,7 +104,7 @@ impl Change {
 }
 
 impl Edit {
-    fn of(kind: Kind, note: EditNote) -> Option<Edit> {
+    pub(super) fn of(kind: Kind, note: EditNote) -> Option<Edit> {
         let item = |stored| Item::parse(stored).map(|(kind, bytes)| Item { kind, bytes: bytes.into() });
         let is_redis = matches!(kind, Kind::Hash | Kind::Set | Kind::SortedSet);
         let key = |name: &[u8]| match kind {

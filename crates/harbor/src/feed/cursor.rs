@@ -99,7 +99,11 @@ impl FeedCursor {
         self.page.0.front()
     }
 
-    /// Moves past that.
+    pub fn at_hand(&self) -> impl Iterator<Item = &NotedCommit> {
+        self.page.0.iter()
+    }
+
+    /// Moves past the next commit.
     pub fn advance(&mut self) {
         let (commits, end) = &mut self.page;
         let taken = commits.pop_front().filter(|_| !commits.is_empty());

@@ -1,117 +1,222 @@
 //! Commits as JSON, for `harbor changes` and the Redis port. `docs/feed.md` has the form.
+//!
+//! One change may have millions of edits. So each edit is written as it is read, and nothing is built for the whole.
 
-use super::{Change, Commit, Edit, End};
+use super::change::GAP;
+use super::{Change, Commit, Edit, End, Position};
 use crate::collections::{AnyKey, Item};
 use crate::encoding::envelope::Kind;
-use crate::encoding::json::AsJson;
-use base64::prelude::{BASE64_STANDARD, Engine};
-use serde_json::{Number, Value, json};
+use crate::encoding::json::{self, AsJson};
+use crate::encoding::notes::{CLEARED, EditNote, KeyNote, edits_in};
+use crate::error::Result;
+use base64::display::Base64Display;
+use base64::prelude::BASE64_STANDARD;
+use ciborium::Value;
+use harbor_core::feed::{NoteSubject, NotedCommit, Notes};
+use serde::Serialize;
+use std::borrow::Borrow;
 use std::io::Write;
+
+const GROWS: &str = "a vector takes any write";
 
 impl Commit {
     /// One line, as `harbor changes` prints it.
     pub fn to_json(&self) -> String {
-        let mut line = Vec::new();
-        self.write_json(&mut line);
-        String::from_utf8(line).expect("JSON is text")
-    }
-
-    pub(crate) fn write_json(&self, out: &mut Vec<u8>) {
-        let Commit { position, unix_millis, changes } = self;
-        write!(out, r#"{{"position":"{position}","unix_millis":{unix_millis},"changes":"#).expect(GROWS);
-        write_changes(changes, out);
-        out.push(b'}');
+        let mut line = Lines::default();
+        line.begin_commit(self.position, self.unix_millis);
+        self.changes.iter().for_each(|change| line.change(change));
+        line.raw("]}");
+        String::from_utf8(line.0).expect("JSON is text")
     }
 }
 
-const GROWS: &str = "a vector takes any write";
+/// JSON, as far as it has been written.
+#[derive(Default)]
+pub(crate) struct Lines(pub Vec<u8>);
 
-pub(crate) fn write_changes(changes: &[Change], out: &mut Vec<u8>) {
-    out.push(b'[');
-    for (nth, change) in changes.iter().enumerate() {
-        out.extend((nth > 0).then_some(b','));
-        write_change(change, out);
+impl Lines {
+    /// Adds what [`Commit::read`] and [`Commit::to_json`] would give. At a gap it adds nothing.
+    pub fn commit(&mut self, noted: &NotedCommit) -> Result<()> {
+        let start = self.0.len();
+        self.begin_commit(noted.position, noted.date);
+        for (subject, body) in Notes::read(&noted.notes) {
+            match subject {
+                NoteSubject::Name(key) => match edits_in(body) {
+                    Some((kind, expires, edits)) => self.noted_edits(key, kind, expires, edits),
+                    None => self.note(key, KeyNote::parse(body)),
+                },
+                NoteSubject::Everything if body == CLEARED => self.change(&Change::Cleared),
+                _ => {
+                    self.0.truncate(start);
+                    return Err(GAP);
+                }
+            }
+        }
+        self.raw("]}");
+        Ok(())
     }
-    out.push(b']');
-}
 
-/// Most changes set a key. Making a `Value` of each would take most of a reader's time.
-fn write_set(key: &[u8], value: &Item, expires: Option<i64>, out: &mut Vec<u8>) {
-    out.extend_from_slice(br#"{"change":"set","expires":"#);
-    serde_json::to_writer(&mut *out, &expires).expect(GROWS);
-    out.extend_from_slice(br#","key":"#);
-    write_text(key, out);
-    out.extend_from_slice(br#","value":"#);
-    match value.kind {
-        Kind::String => write_text(&value.bytes, out),
-        _ => serde_json::to_writer(&mut *out, &of_item(value)).expect(GROWS),
+    /// Adds a snapshot's line for one key.
+    pub fn state(&mut self, key: &[u8], note: KeyNote) {
+        self.raw(r#"{"changes":["#);
+        self.note(key, note);
+        self.raw("]}\n");
     }
-    out.push(b'}');
-}
 
-/// What [`text`] gives.
-fn write_text(bytes: &[u8], out: &mut Vec<u8>) {
-    match str::from_utf8(bytes) {
-        Ok(text) => serde_json::to_writer(out, text).expect(GROWS),
-        Err(_) => {
-            out.extend_from_slice(br#"{"base64":""#);
-            let start = out.len();
-            out.resize(start + bytes.len().div_ceil(3) * 4, 0);
-            BASE64_STANDARD.encode_slice(bytes, &mut out[start..]).expect("it has room");
-            out.extend_from_slice(br#""}"#);
+    fn begin_commit(&mut self, position: Position, unix_millis: i64) {
+        write!(self.0, r#"{{"position":"{position}","unix_millis":{unix_millis},"changes":["#).expect(GROWS);
+    }
+
+    fn note(&mut self, key: &[u8], note: KeyNote) {
+        match note {
+            KeyNote::Edited { kind, expires, edits } => {
+                self.noted_edits(key, kind, expires, edits.into_iter().map(Some))
+            }
+            other => self.change(&Change::of(key, other)),
         }
     }
-}
 
-fn write_change(change: &Change, out: &mut Vec<u8>) {
-    let json = match change {
-        Change::Set { key, value, expires } => return write_set(key, value, *expires, out),
-        Change::Deleted { key, had_expired } => {
-            json!({"change": "deleted", "key": text(key), "had_expired": had_expired})
+    fn noted_edits<'a>(
+        &mut self,
+        key: &[u8],
+        kind: Kind,
+        expires: Option<i64>,
+        edits: impl Iterator<Item = Option<EditNote<'a>>>,
+    ) {
+        let (start, mut are_sound) = (self.0.len(), true);
+        let edits = edits.map(|note| Edit::of(kind, note?)).inspect(|edit| are_sound &= edit.is_some());
+        self.edited(key, kind, expires, edits.map_while(|edit| edit));
+        if !are_sound {
+            self.0.truncate(start);
+            self.change(&Change::ReadAgain { key: key.into() });
         }
-        Change::Edited { key, kind, edits, expires } => {
-            let edits = Value::from_iter(edits.iter().map(|edit| of_edit(*kind, edit)));
-            json!({"change": "edited", "key": text(key), "kind": kind.name(), "edits": edits, "expires": expires})
-        }
-        Change::ReadAgain { key } => json!({"change": "read_again", "key": text(key)}),
-        Change::Cleared => json!({"change": "cleared"}),
-    };
-    serde_json::to_writer(out, &json).expect(GROWS);
-}
+    }
 
-fn of_edit(kind: Kind, edit: &Edit) -> Value {
-    // Only the libraries tell bytes from text.
-    let name = |key: &AnyKey| match key {
-        AnyKey::Bytes(bytes) if !matches!(kind, Kind::Map | Kind::Table) => text(bytes),
-        key => of_key(key),
-    };
-    match edit {
-        Edit::Put { key, value } => json!({"edit": "put", "key": name(key), "value": of_item(value)}),
-        Edit::Add { member, score } => {
-            json!({"edit": "add", "key": text(member), "score": score.map(of_score)})
+    fn change(&mut self, change: &Change) {
+        match change {
+            Change::Edited { key, kind, edits, expires } => {
+                return self.edited(key, *kind, *expires, edits.iter());
+            }
+            Change::Set { key, value, expires } => {
+                self.next(r#"{"change":"set","expires":"#).plain(expires).raw(r#","key":"#).text(key);
+                self.raw(r#","value":"#).item(value)
+            }
+            Change::Deleted { key, had_expired } => self
+                .next(r#"{"change":"deleted","had_expired":"#)
+                .plain(had_expired)
+                .raw(r#","key":"#)
+                .text(key),
+            Change::ReadAgain { key } => self.next(r#"{"change":"read_again","key":"#).text(key),
+            Change::Cleared => self.next(r#"{"change":"cleared""#),
         }
-        Edit::Remove { key } => json!({"edit": "remove", "key": name(key)}),
-        Edit::Splice { from, skipped, removed, items } => {
-            let (from, items) =
-                (if *from == End::Front { "front" } else { "back" }, items.iter().map(of_item));
-            json!({"edit": "splice", "from": from, "skipped": skipped, "removed": removed, "items": Value::from_iter(items)})
+        .raw("}");
+    }
+
+    fn edited(
+        &mut self,
+        key: &[u8],
+        kind: Kind,
+        expires: Option<i64>,
+        edits: impl Iterator<Item = impl Borrow<Edit>>,
+    ) {
+        self.next(r#"{"change":"edited","edits":["#);
+        edits.for_each(|edit| self.edit(kind, edit.borrow()));
+        self.raw(r#"],"expires":"#).plain(expires).raw(r#","key":"#).text(key);
+        self.raw(r#","kind":"#).plain(kind.name()).raw("}");
+    }
+
+    fn edit(&mut self, kind: Kind, edit: &Edit) {
+        match edit {
+            Edit::Put { key, value } => {
+                self.next(r#"{"edit":"put","key":"#).name(kind, key).raw(r#","value":"#).item(value)
+            }
+            Edit::Add { member, score } => {
+                self.next(r#"{"edit":"add","key":"#).text(member).raw(r#","score":"#);
+                match score {
+                    // As Redis gives it, and takes it.
+                    Some(score) if !score.is_finite() => self.plain(score.to_string()),
+                    _ => self.plain(score),
+                }
+            }
+            Edit::Remove { key } => self.next(r#"{"edit":"remove","key":"#).name(kind, key),
+            Edit::Splice { from, skipped, removed, items } => {
+                self.next(r#"{"edit":"splice","from":"#).plain(if *from == End::Front {
+                    "front"
+                } else {
+                    "back"
+                });
+                self.raw(r#","items":["#);
+                items.iter().for_each(|item| _ = self.next("").item(item));
+                self.raw(r#"],"removed":"#).plain(removed).raw(r#","skipped":"#).plain(skipped)
+            }
         }
+        .raw("}");
+    }
+
+    /// Only the libraries tell bytes from text.
+    fn name(&mut self, kind: Kind, key: &AnyKey) -> &mut Lines {
+        match key {
+            AnyKey::Bytes(bytes) if !matches!(kind, Kind::Map | Kind::Table) => self.text(bytes),
+            key => self.plain(AsJson(&key.clone().into_value())),
+        }
+    }
+
+    fn item(&mut self, item: &Item) -> &mut Lines {
+        if item.kind == Kind::String {
+            return self.text(&item.bytes);
+        }
+        let mut value = item.to_value();
+        list_doubtful_records(&mut value);
+        self.plain(AsJson(&value))
+    }
+
+    fn text(&mut self, bytes: &[u8]) -> &mut Lines {
+        match str::from_utf8(bytes) {
+            Ok(text) => _ = self.plain(text),
+            Err(_) => write!(self.0, r#"{{"base64":"{}"}}"#, Base64Display::new(bytes, &BASE64_STANDARD))
+                .expect(GROWS),
+        }
+        self
+    }
+
+    fn plain(&mut self, value: impl Serialize) -> &mut Lines {
+        serde_json::to_writer(&mut self.0, &value).expect(GROWS);
+        self
+    }
+
+    /// Begins the next item of the list that is open.
+    fn next(&mut self, json: &str) -> &mut Lines {
+        self.raw(if self.0.ends_with(b"[") { "" } else { "," }).raw(json)
+    }
+
+    fn raw(&mut self, json: &str) -> &mut Lines {
+        self.0.extend_from_slice(json.as_bytes());
+        self
     }
 }
 
-fn of_key(key: &AnyKey) -> Value {
-    json!(AsJson(&key.clone().into_value()))
+/// Makes a list of pairs of each record that would be misread as an object: one that has a name twice, of which most parsers
+/// keep one, or that looks like the mark of bytes or of a number.
+fn list_doubtful_records(value: &mut Value) {
+    let is_doubtful = json::marked(value).is_some() || value.as_map().is_some_and(|it| has_name_twice(it));
+    match value {
+        Value::Map(fields) => {
+            fields.iter_mut().flat_map(|(name, it)| [name, it]).for_each(list_doubtful_records);
+            if is_doubtful {
+                *value = Value::Array(
+                    fields.drain(..).map(|pair| Value::Array(<[_; 2]>::from(pair).into())).collect(),
+                );
+            }
+        }
+        Value::Array(items) => items.iter_mut().for_each(list_doubtful_records),
+        Value::Tag(_, inner) => list_doubtful_records(inner),
+        _ => {}
+    }
 }
 
-fn of_item(item: &Item) -> Value {
-    json!(AsJson(&item.to_value()))
-}
-
-fn text(bytes: &[u8]) -> Value {
-    str::from_utf8(bytes).map_or_else(|_| json!(AsJson(&bytes.into())), Value::from)
-}
-
-/// As Redis gives it, and takes it.
-fn of_score(score: f64) -> Value {
-    Number::from_f64(score).map_or_else(|| score.to_string().into(), Value::Number)
+fn has_name_twice(fields: &[(Value, Value)]) -> bool {
+    let mut names =
+        smallvec::SmallVec::<[_; 16]>::from_iter(fields.iter().filter_map(|(name, _)| name.as_text()));
+    names.sort_unstable();
+    names.windows(2).any(|pair| pair[0] == pair[1])
 }

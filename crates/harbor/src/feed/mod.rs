@@ -35,4 +35,5 @@ pub use change::{Change, Commit, Edit};
 pub(crate) use cursor::commits_in;
 pub use harbor_core::feed::{FeedPolicy as Policy, FeedPosition as Position, MAX_PREFIX_BYTES, MAX_PREFIXES};
 pub use reader::Commits;
+pub(crate) use state::Gathered;
 pub use state::PrefixSnapshot;

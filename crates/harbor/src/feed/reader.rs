@@ -1,10 +1,11 @@
 //! Reading the changes under a prefix.
 
 use super::cursor::{FeedCursor, wait};
+use super::json::Lines;
 use super::{Commit, Position};
 use crate::api::Harbor;
 use crate::error::Result;
-use harbor_core::feed::FeedTopic;
+use harbor_core::feed::{FeedTopic, NotedCommit};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -49,24 +50,46 @@ impl Commits {
 
     /// The next commit, if it has come with the last. That lets a reader store many at once.
     pub fn next_at_hand(&mut self) -> Option<Commit> {
-        self.take()?.ok()
+        self.take(Commit::read)?.ok()
     }
 
     /// Up to `most` commits, for any executor. If there are none for about a second, the batch is empty, and only the
     /// [position](Commits::position) may have moved.
     pub async fn next_batch(&mut self, most: usize) -> Result<Vec<Commit>> {
-        std::future::poll_fn(|context| self.0.poll_page(context, most.min(MOST_COMMITS))).await?;
-        let first = (most > 0).then(|| self.take()).flatten().transpose()?;
-        Ok(first.into_iter().chain(std::iter::from_fn(|| self.next_at_hand())).take(most).collect())
+        self.await_batch(most).await?;
+        self.batch_at_hand(most, Commit::read)
     }
 
-    fn take(&mut self) -> Option<Result<Commit>> {
-        Some(Commit::read(self.0.front()?).inspect(|_| self.0.advance()))
+    /// The first half of [`Commits::next_batch`]. Returns how many bytes the commits have that are then at hand.
+    #[doc(hidden)]
+    pub async fn await_batch(&mut self, most: usize) -> Result<usize> {
+        std::future::poll_fn(|context| self.0.poll_page(context, most.min(MOST_COMMITS))).await?;
+        Ok(self.0.at_hand().map(|commit| commit.notes.len()).sum())
+    }
+
+    /// The second half, with each commit as [`Commit::to_json`] would give it.
+    #[doc(hidden)]
+    pub fn json_at_hand(&mut self, most: usize) -> Result<Vec<Vec<u8>>> {
+        self.batch_at_hand(most, |commit| {
+            let mut line = Lines::default();
+            line.commit(commit).map(|()| line.0)
+        })
+    }
+
+    /// A gap ends the batch, and is an error only if it comes first.
+    fn batch_at_hand<T>(&mut self, most: usize, read: impl Fn(&NotedCommit) -> Result<T>) -> Result<Vec<T>> {
+        let mut all = std::iter::from_fn(|| self.take(&read)).take(most);
+        let first = all.next().transpose()?;
+        Ok(first.into_iter().chain(all.map_while(Result::ok)).collect())
+    }
+
+    fn take<T>(&mut self, read: impl Fn(&NotedCommit) -> Result<T>) -> Option<Result<T>> {
+        Some(read(self.0.front()?).inspect(|_| self.0.advance()))
     }
 
     fn poll(&mut self, context: &mut Context) -> Poll<Option<Result<Commit>>> {
         let front = ready!(self.0.poll_front(context));
-        Poll::Ready(front.map(|front| front.and_then(|()| self.take().expect("one is at hand"))))
+        Poll::Ready(front.map(|front| front.and_then(|()| self.take(Commit::read).expect("one is at hand"))))
     }
 }
 

@@ -5,6 +5,7 @@ use crate::api::scan::{Listing, SNAPSHOT_PAGE};
 use crate::api::{Entry, Harbor, Snapshot};
 use crate::body::describe::describe_key;
 use crate::encoding::database::Database;
+use crate::encoding::notes::KeyNote;
 use crate::error::Result;
 use crate::tree::{HeldParts, PartId, id_of};
 use std::collections::BTreeSet;
@@ -21,15 +22,20 @@ const ENTRY_BYTES: u64 = 128;
 /// Like a [`Snapshot`], it walks the whole cluster, and may end with [`Error::SnapshotLost`](crate::Error::SnapshotLost). Large
 /// collections come last, and are gathered in this process's memory until then, with some of those of other prefixes.
 pub struct PrefixSnapshot {
-    prefix: Vec<u8>,
     position: Position,
     snapshot: Snapshot,
+    gathered: Gathered,
+    /// Of all that it has met.
+    bytes: u64,
+}
+
+/// Makes notes of a snapshot's entries. It holds the parts of large collections until all have come.
+pub(crate) struct Gathered {
+    prefix: Vec<u8>,
     parts: HeldParts,
     /// The roots of the large collections that it has met, and the ids of those that are not its own.
     roots: Vec<Entry>,
     foreign: BTreeSet<u64>,
-    /// Of all that it has met.
-    bytes: u64,
 }
 
 impl Harbor {
@@ -62,7 +68,7 @@ impl Harbor {
         if !prefix.is_empty() {
             let (mut filtered, mut changes) =
                 (PrefixSnapshot::new(self.snapshot_by_prefix(prefix), prefix)?, Vec::new());
-            while filtered.roots.is_empty() && filtered.bytes < MOST_TRIED_BYTES {
+            while filtered.gathered.roots.is_empty() && filtered.bytes < MOST_TRIED_BYTES {
                 match filtered.next() {
                     Some(page) => changes.extend(page?),
                     None => return Ok((changes, filtered)),
@@ -75,15 +81,11 @@ impl Harbor {
 
 impl PrefixSnapshot {
     fn new(mut snapshot: Snapshot, prefix: &[u8]) -> Result<PrefixSnapshot> {
-        let (parts, roots, foreign, bytes) = Default::default();
         Ok(PrefixSnapshot {
-            prefix: prefix.into(),
             position: snapshot.position()?,
             snapshot,
-            parts,
-            roots,
-            foreign,
-            bytes,
+            gathered: Gathered::new(prefix),
+            bytes: 0,
         })
     }
 
@@ -92,12 +94,26 @@ impl PrefixSnapshot {
         self.position
     }
 
-    fn take(&mut self, entry: Entry, changes: &mut Vec<Change>) {
-        self.bytes += entry.size() + ENTRY_BYTES;
-        let key = entry.as_key();
-        let is_wanted =
-            key.is_in(Database::SHARED) && key.name.starts_with(&self.prefix) && entry.envelope.has_value();
-        match (PartId::of(key), id_of(entry.envelope.kind, &entry.value)) {
+    /// For a reader in another process: the next entries that its [`Gathered`] needs.
+    pub(crate) fn next_entries(&mut self) -> Option<Result<Vec<Entry>>> {
+        let is_needed = |entry: &Entry| {
+            self.gathered.wants(entry)
+                || PartId::of(entry.as_key()).is_some()
+                || id_of(entry.envelope.kind, &entry.value).is_some()
+        };
+        Some(self.snapshot.next_page(SNAPSHOT_PAGE)?.map(|page| page.into_iter().filter(is_needed).collect()))
+    }
+}
+
+impl Gathered {
+    pub fn new(prefix: &[u8]) -> Gathered {
+        let (parts, roots, foreign) = Default::default();
+        Gathered { prefix: prefix.into(), parts, roots, foreign }
+    }
+
+    pub fn take(&mut self, entry: Entry, note: impl FnMut(&[u8], KeyNote)) {
+        let is_wanted = self.wants(&entry);
+        match (PartId::of(entry.as_key()), id_of(entry.envelope.kind, &entry.value)) {
             (Some(part), _) if self.foreign.contains(&part.collection()) => {}
             (Some(part), _) => self.parts.insert(part, None, Some(entry.value[..].into())),
             (None, Some(_)) if is_wanted => self.roots.push(entry),
@@ -105,14 +121,26 @@ impl PrefixSnapshot {
                 self.foreign.insert(id);
                 self.parts.forget(id);
             }
-            (None, None) if is_wanted => self.describe(&entry, changes),
+            (None, None) if is_wanted => self.describe(&entry, note),
             (None, None) => {}
         }
     }
 
-    fn describe(&self, entry: &Entry, changes: &mut Vec<Change>) {
+    /// After the last entry: notes one large collection, if any is left.
+    pub fn next_large(&mut self, note: impl FnMut(&[u8], KeyNote)) -> Option<()> {
+        let root = self.roots.pop()?;
+        self.describe(&root, note);
+        id_of(root.envelope.kind, &root.value).map(|id| self.parts.forget(id))
+    }
+
+    fn wants(&self, entry: &Entry) -> bool {
+        let key = entry.as_key();
+        key.is_in(Database::SHARED) && key.name.starts_with(&self.prefix) && entry.envelope.has_value()
+    }
+
+    fn describe(&self, entry: &Entry, mut note: impl FnMut(&[u8], KeyNote)) {
         let stored = Some((entry.envelope, entry.value[..].into()));
-        describe_key(&None, &stored, || &self.parts, |note| changes.push(Change::of(&entry.key, note)));
+        describe_key(&None, &stored, || &self.parts, |made| note(&entry.key, made));
     }
 }
 
@@ -139,21 +167,21 @@ impl PrefixSnapshot {
         show: impl FnMut(&Entry),
     ) -> Option<Result<Vec<Change>>> {
         let mut changes = Vec::new();
+        let mut add = |key: &[u8], note: KeyNote| changes.push(Change::of(key, note));
         match self.snapshot.next_page(count) {
             Some(Ok(entries)) => {
                 entries.iter().for_each(show);
-                entries.into_iter().for_each(|entry| self.take(entry, &mut changes))
+                for entry in entries {
+                    self.bytes += entry.size() + ENTRY_BYTES;
+                    self.gathered.take(entry, &mut add);
+                }
             }
             Some(Err(error)) => {
                 // Their parts have not all come.
-                self.roots.clear();
+                self.gathered.roots.clear();
                 return Some(Err(error));
             }
-            None => {
-                let root = self.roots.pop()?;
-                self.describe(&root, &mut changes);
-                id_of(root.envelope.kind, &root.value).into_iter().for_each(|id| self.parts.forget(id));
-            }
+            None => self.gathered.next_large(add)?,
         }
         Some(Ok(changes))
     }

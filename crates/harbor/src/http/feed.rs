@@ -5,10 +5,11 @@
 use super::Client;
 use super::access::{NoAuthority, OtherFormat};
 use super::backup::{await_serving_node, stream_from};
-use crate::feed::{Commit, Policy, Position, commits_in, json, policy};
-use crate::{Error, Harbor};
-use anyhow::{Context, Result, bail};
-use bytes::Bytes;
+use crate::feed::json::Lines;
+use crate::feed::{Gathered, Policy, Position, commits_in, policy};
+use crate::{Entry, Error, Harbor};
+use anyhow::{Context, Result};
+use bytes::{Buf, Bytes, BytesMut};
 use harbor_core::feed::{FeedPage, FeedTopic};
 use http_body_util::{BodyExt, Channel};
 use serde::{Deserialize, Serialize};
@@ -66,20 +67,19 @@ pub fn follow(
         (client.clone(), FeedTopic::Names(prefix.into()), sync_channel(1));
     let runtime = super::runtime()?;
     let fetching = std::thread::spawn(move || runtime.block_on(fetch(&client, topic, after, pages)));
-    let mut lines = Vec::new();
+    let mut lines = Lines::default();
     for page in fetched {
         let (commits, end) = commits_in(postcard::from_bytes(&page)?, prefix)?;
         let mut position = None;
-        lines.clear();
+        lines.0.clear();
         for commit in &commits {
-            match Commit::read(commit) {
-                Ok(commit) => commit.write_json(&mut lines),
-                Err(gap) => return position.map(|it| sink(&lines, it)).transpose().and(Err(gap.into())),
+            if let Err(gap) = lines.commit(commit) {
+                return position.map(|it| sink(&lines.0, it)).transpose().and(Err(gap.into()));
             }
-            lines.push(b'\n');
+            lines.0.push(b'\n');
             position = Some(commit.position);
         }
-        if !sink(&lines, end)? {
+        if !sink(&lines.0, end)? {
             return Ok(());
         }
     }
@@ -129,36 +129,43 @@ pub(super) async fn page(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
     Ok(postcard::to_stdvec(&(next, page))?)
 }
 
+/// What a node sends of a snapshot, each after its length. It holds one at a time, and the reader makes the lines.
+#[derive(Serialize, Deserialize)]
+enum SnapshotFrame {
+    Entries(Vec<Entry>),
+    End(Position),
+}
+
 /// Hands `sink` a snapshot as whole lines, and returns its position. Only the last line has that.
 pub async fn snapshot(
     client: &Client,
     prefix: &[u8],
     mut sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<Position> {
-    #[derive(Deserialize)]
-    struct LastLine {
-        position: String,
-    }
     let node = await_serving_node(client, TIMEOUT / 3).await?;
     let mut body = client.open(node, "/api/snapshot", Bytes::copy_from_slice(prefix)).await?;
-    let (mut unfinished, mut last) = (Vec::new(), Vec::new());
+    let (mut received, mut gathered, mut lines) = (BytesMut::new(), Gathered::new(prefix), Lines::default());
     let broken =
         "the snapshot broke off, as it does with a change of view or during a restore; run this again";
-    while let Some(frame) = timeout(PATIENCE, body.frame()).await.context(broken)? {
-        for piece in
-            frame.context(broken)?.into_data().unwrap_or_default().split_inclusive(|&byte| byte == b'\n')
-        {
-            unfinished.extend_from_slice(piece);
-            if piece.ends_with(b"\n") {
-                sink(&unfinished)?;
-                last = std::mem::take(&mut unfinished);
+    let position = loop {
+        let Ok((frame, rest)) = postcard::take_from_bytes::<&[u8]>(&received) else {
+            let more = timeout(PATIENCE, body.frame()).await.context(broken)?.context(broken)?;
+            received.extend_from_slice(&more.context(broken)?.into_data().unwrap_or_default());
+            continue;
+        };
+        match postcard::from_bytes(frame)? {
+            SnapshotFrame::Entries(entries) => {
+                entries.into_iter().for_each(|it| gathered.take(it, |key, note| lines.state(key, note)))
             }
+            SnapshotFrame::End(position) => break position,
         }
+        received.advance(received.len() - rest.len());
+        sink(&std::mem::take(&mut lines.0))?;
+    };
+    while gathered.next_large(|key, note| lines.state(key, note)).is_some() {
+        sink(&std::mem::take(&mut lines.0))?;
     }
-    match serde_json::from_slice(&last).map(|LastLine { position }| position.parse()) {
-        Ok(Ok(position)) => Ok(position),
-        _ => bail!(broken),
-    }
+    sink(format!("{{\"position\":\"{position}\",\"changes\":[]}}\n").as_bytes()).map(|()| position)
 }
 
 /// The node's end of [`snapshot`].
@@ -168,19 +175,14 @@ pub(super) fn stream_snapshot(
     permit: OwnedSemaphorePermit,
 ) -> Channel<Bytes, Error> {
     stream_from(move |sink| {
-        let _permit = permit;
-        let snapshot = harbor.snapshot_of(prefix)?;
-        let position = snapshot.position();
-        for page in snapshot {
-            let page = page?;
-            let mut lines = Vec::new();
-            for change in page.chunks(1) {
-                lines.extend_from_slice(br#"{"changes":"#);
-                json::write_changes(change, &mut lines);
-                lines.extend_from_slice(b"}\n");
-            }
-            sink(lines)?;
+        let (_permit, mut snapshot) = (permit, harbor.snapshot_of(prefix)?);
+        let mut send = |frame: SnapshotFrame| {
+            let frame = postcard::to_stdvec(&frame).map(serde_bytes::ByteBuf::from);
+            sink(frame.and_then(|it| postcard::to_stdvec(&it)).expect("a vector grows"))
+        };
+        while let Some(entries) = snapshot.next_entries() {
+            send(SnapshotFrame::Entries(entries?))?;
         }
-        sink(format!("{{\"position\":\"{position}\",\"changes\":[]}}\n").into())
+        send(SnapshotFrame::End(snapshot.position()))
     })
 }

@@ -157,7 +157,7 @@ impl Endpoint {
                 Ok(reply(BINARY, postcard::to_stdvec(&page)?))
             }
             "/api/snapshot" => Ok(respond(
-                TEXT,
+                BINARY,
                 feed::stream_snapshot(self.harbor.clone(), body, self.permit().await?).boxed(),
             )),
             "/api/backup" => {
