@@ -33,7 +33,7 @@ A library reads a value only if writing it back would keep all of it. So a descr
 | A time's spelling | A list: `chrono` writes 0, 3, 6 or 9 digits, `msgspec` 0 or 6, and a Python key 6 |
 | A set with two items that its program takes for equal | Only items that have one spelling may change |
 
-**Not found:** a `skip_serializing_if` for a value that is not empty, and a `Serialize` that is written by hand beside a derived `Deserialize`.
+A `skip_serializing_if` for a default that is not empty, and a `Serialize` that tidies a value, are found by [a few more values](bugs/3059-redis-client-stores-what-its-program-cannot-read.md). [Not always](bugs/4130-skipped-default-beside-a-checked-part.md).
 
 We first let any unchanged part stay, whatever its type. A row of an older type could then be half changed, into one that neither type reads. Now a changed row must fit as a whole.
 

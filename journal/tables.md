@@ -66,7 +66,7 @@ The rest was [the tally](#a-maps-tally). The columns were measured at different 
 | Who computes an entry | A closure in each handle; or the table, from names | **The table.** A closure cannot be stored, so a writer without it would have to be refused. No index can be of a computed value: store that as a field |
 | A row that lacks the field | Index it as `None`; refuse it | **Refuse, unless the index is `optional`.** With a default in its type, it would read back as 0, and not be found by 0. That also catches a misspelt field |
 | Numbers | As a map's keys, with all integers first; or by value | **By value.** A row may hold `14` where a query says `14.0`. Python's `Map` bridges that with further reads, which conflict. A row's key may hold no float |
-| Times | As text; guess from the text; declare | **Declare,** which Python does from the row's type. As text, `12:00:00.5Z` sorts before `12:00:00Z`. A guess would make two different strings equal |
+| Times | As text; guess from the text; declare | **Declare,** which Python does from the row's type. As text, `12:00:00.5Z` sorts before `12:00:00Z`. A guess would make two different strings equal. [Where the type is hidden](order-of-times.md), the text now decides |
 | The number of rows | Tallies; or none | **None.** They doubled the retries. `count` reads the entries |
 | How the collector finds rows | Keep the seed until last; or name the part in each entry by key | **Name it,** in eight bytes. The collector then needs to know nothing of a leaf. No node of a tree has such a number, so a false match finds nothing |
 | A salvage | Mend the tree; or keep the rows, and index them again | **The rows.** An index then cannot disagree with them. A unique one that they break is left unbuilt |

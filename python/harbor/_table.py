@@ -2,6 +2,7 @@
 
 import operator
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import Any, Generic, TypeVar, overload
 
@@ -29,7 +30,7 @@ class Index:
         turns, and a range reads 32 leaves at least.
     optional: A row that is stored without one of the fields has `None` there. Otherwise such a row is refused, since it
         may read back with a default by which the index would not find it.
-    times: The fields that hold a time as text, and are sorted by the instant. Each `datetime` field is one already.
+    times: The `str` fields that hold a time, and are to be sorted by the instant, as a `datetime` is.
     """
 
     name: str
@@ -162,6 +163,8 @@ class Select(Generic[K, R]):
     _table: Table[K, R]
     # The calls that the library's `Select` is to be given. Each argument is a list, of one value or none.
     _calls: tuple[tuple[Any, ...], ...]
+    # The key that `after` was given, if it goes by an index.
+    _last: tuple[K, ...] = ()
 
     def equal(self, *values: object) -> "Select[K, R]":
         """Only the rows that have these values in the index's next fields."""
@@ -187,19 +190,33 @@ class Select(Generic[K, R]):
 
     def after(self, key: K, row: R) -> "Select[K, R]":
         """Only those that come after this one, in its direction. Give it the last row of a page, for the next page."""
-        return self._then("after", *([it] for it in self._table._encode_all([(key, row)])[0]))
+        has_index = self._calls[0][0] == "by"
+        return replace(self._then("after", *self._arguments(key, row)), _last=(key,) if has_index else ())
 
     def rows(self, tx: Tx) -> list[tuple[K, R]]:
         """The rows with their keys. They are fetched together."""
-        return self._table._entries(self._table._ask(tx, "rows", self._calls))
+        return self._table._entries(self._ask(tx, "rows"))
 
     def keys(self, tx: Tx) -> list[K]:
         """Only their keys. That saves a trip, and does not conflict with a change of the rows' other fields."""
-        return self._table._keys.decode_all(self._table._ask(tx, "keys", self._calls))
+        return self._table._keys.decode_all(self._ask(tx, "keys"))
 
     def count(self, tx: Tx) -> int:
         """How many they are. It costs as much as `keys`."""
-        return int(self._table._ask(tx, "count", self._calls))
+        return int(self._ask(tx, "count"))
+
+    def _ask(self, tx: Tx, what: str) -> Any:
+        """The library goes on from the stored row, if that still reads with the values that `after` was given."""
+        select = self
+        for key in self._last:
+            # Such a row is not the one that the last page ended with.
+            with suppress(EncodingError):
+                if (row := self._table.get(tx, key)) is not None:
+                    select = self._then("rereading", *self._arguments(key, row))
+        return self._table._ask(tx, what, select._calls)
+
+    def _arguments(self, key: K, row: R) -> list[list[Any]]:
+        return [[it] for it in self._table._encode_all([(key, row)])[0]]
 
     def _then(self, *call: object) -> "Select[K, R]":
         return replace(self, _calls=(*self._calls, call))

@@ -42,8 +42,8 @@ impl TableHandle {
             (described(types)?, Vec::from_iter(indexes.into_iter().map(Declared::index)));
         if let Some(path) = indexes.iter().find_map(|index| index.unsortable_field(&types.rows)) {
             return Err(PyTypeError::new_err(format!(
-                "an index cannot sort `{path}`: a Decimal, a timedelta, a set and a list of times are stored in no such \
-                 order. Index a number, such as the cents or the seconds"
+                "an index cannot sort `{path}`: a Decimal, a timedelta and a set are stored in no such order. \
+                 Index a number, such as the cents or the seconds"
             )));
         }
         let table = indexes.into_iter().fold(Table::new(key).with_types(types), Table::with_index);
@@ -122,6 +122,7 @@ impl Query {
                 ("reverse", ..) => select.rev(),
                 ("limit", Some(rows), _) => select.limit(rows.deserialized().unwrap_or(usize::MAX)),
                 ("after", Some(last), Some(row)) => select.after(&key(last)?, &row),
+                ("rereading", Some(last), Some(row)) => select.rereading(&key(last)?, &row),
                 _ => return Err(harbor::Error::abort(format!("a query's `{name}` cannot take that"))),
             })
         })

@@ -2,24 +2,19 @@
 
 import enum
 import json
-import socket
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import date, datetime, timezone
 from decimal import Decimal
-from pathlib import Path
-from typing import Annotated, Any, Literal, NamedTuple, TypedDict
+from typing import Annotated, Any, Literal, NamedTuple, NewType, TypedDict
 from uuid import UUID
 
 import msgspec
 import pytest
-from conftest import Spawn, read_line, rust_example
-from local_cluster import guest_url, write_cluster_file
-from pydantic import BaseModel, Field, PositiveInt, field_validator
+from conftest import Ask
+from pydantic import BaseModel, Field, PositiveInt, ValidationInfo, create_model, field_validator
 
 from harbor import Harbor, Index, Object, Table, TableError
-
-Ask = Callable[..., str]
 
 
 class State(enum.Enum):
@@ -102,23 +97,6 @@ ROW = Container(
 INDEXES = [Index("by state", ["state", "place.tier"]), Index("by id", ["id", "tonnes"])]
 
 
-@pytest.fixture
-def parties(spawn: Spawn, tmp_path: Path) -> Iterator[tuple[Harbor, Ask]]:
-    """A guest, and a Redis client of the same node."""
-    file = write_cluster_file(tmp_path, 1)
-    host, port = read_line(spawn(rust_example("rust_peer"), file, "redis")).split(":")
-    with Harbor.connect(guest_url(file)) as guest, socket.create_connection((host, int(port))) as connection:
-        replies = connection.makefile(encoding="utf-8")
-
-        def ask(*words: str) -> str:
-            parts = (f"${len(word.encode())}\r\n{word}\r\n" for word in words)
-            connection.sendall(f"*{len(words)}\r\n{''.join(parts)}".encode())
-            reply = replies.readline()
-            return (replies.readline() if reply[0] == "$" else reply).strip()
-
-        yield guest, ask
-
-
 def variations(value: Any, others: list[Any]) -> Iterator[Any]:
     """With each of `others` in each place, and without each field."""
     yield from others
@@ -156,6 +134,84 @@ def test_whatever_row_a_redis_client_may_write_is_read_typed(parties: tuple[Harb
     assert taken > 80
     refusal = ask("TABLE.SET", "yard", key, old.replace("stacked", "staked"))
     assert '`$.state` must be one of ["stacked", "loaded"], and not "staked"' in refusal
+
+
+@dataclass
+class Load:
+    tonnes: PositiveInt
+
+
+@dataclass
+class Sealed:
+    seal: int = None  # type: ignore[assignment]
+
+
+class Stay(BaseModel):
+    start: int
+    end: int
+
+    @field_validator("end")
+    @classmethod
+    def is_after_start(cls, end: int, info: ValidationInfo) -> int:
+        assert end > info.data["start"]
+        return end
+
+
+class BySea(BaseModel):
+    mode: Literal["sea"] = "sea"
+
+
+class ByRail(BaseModel):
+    mode: Literal["rail"] = "rail"
+
+
+Tonnes = NewType("Tonnes", PositiveInt)
+FIELDS: list[tuple[Any, Any, Any]] = [
+    (Load, ..., Load(5)),
+    (Sealed, ..., Sealed(5)),
+    (int, None, 5),
+    (Tonnes, ..., 5),
+    (Stay, ..., Stay(start=1, end=5)),
+    (Size, ..., Size(40, True)),
+    (Sequence[PositiveInt], ..., [5]),
+    (State | int, ..., 5),
+    (BySea | ByRail, Field(discriminator="mode"), ByRail()),
+    (str | None, Field(None, exclude_if=lambda it: it is None), "x"),
+    (str | None, Field(None, max_length=1), "x"),
+    (int, Field(0, alias="It"), 5),
+    (float | Decimal, ..., 1.5),
+    (float, Field(allow_inf_nan=False), 1.5),
+    (set, ..., {1}),
+    (dict, ..., {"a": 1}),
+]
+
+
+@pytest.mark.parametrize("kind, default, value", FIELDS)
+def test_bug_3059_no_rule_of_a_model_can_be_broken(
+    parties: tuple[Harbor, Ask], kind: Any, default: Any, value: Any
+) -> None:
+    model = create_model("Row", name=(str, ...), it=(kind, default))
+    row = model.model_validate({"name": "Aurora", model.model_fields["it"].alias or "it": value})
+    (guest, ask), table = parties, Table("rows", int, model)
+    guest.atomically(lambda tx: table.insert(tx, 1, row))
+    others: list[Any] = [None, 0, -5, 9, "", "12.50", "sea", [[1]], [[{"a": 1}, 1]], {}, {"$number": "inf"}]
+    taken = 0
+    for new in variations(json.loads(ask("TABLE.GET", "rows", "1")), others):
+        if ask("TABLE.SET", "rows", "1", json.dumps(new)) == ":0":
+            guest.atomically(table.range().rows)
+            guest.atomically(lambda tx: table.insert(tx, 1, row))
+            taken += 1
+    assert taken >= 3
+
+
+def test_bug_3177_a_record_that_is_stored_as_a_string_is_still_one(parties: tuple[Harbor, Ask]) -> None:
+    guest, ask = parties
+    guest.share_type("berth:", Place | State | int)
+    for value in '"loaded"', "7", '{"block":"B7","tier":2}':
+        assert ask("JSON.SET", "berth:7", "$", value) == "+OK"
+        assert ask("JSON.GET", "berth:7") == value
+    assert ask("SET", "quay", "7") == "+OK"
+    assert ask("JSON.GET", "quay").startswith("-WRONGTYPE")
 
 
 def test_a_record_is_written_as_json_once_its_type_is_shared(parties: tuple[Harbor, Ask]) -> None:

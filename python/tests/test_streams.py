@@ -5,11 +5,9 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 import pytest
-from test_json import Ask, parties
+from conftest import Ask
 
 from harbor import EncodingError, Group, Harbor, Stream, StreamId, Tx
-
-__all__ = ["parties"]
 
 
 @dataclass

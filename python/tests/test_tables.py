@@ -131,7 +131,7 @@ def test_what_a_table_refuses_is_explained_and_changes_nothing(node: Harbor) -> 
     @dataclass
     class Bill:
         sum: Decimal | None
-        paid: list[datetime]
+        paid: set[datetime]
 
     for field in "sum", "paid":
         with pytest.raises(TypeError, match=f"cannot sort `{field}`"):

@@ -32,5 +32,6 @@ mod security;
 mod stores;
 mod strangers;
 mod support;
+mod table_order;
 mod twins;
 mod upgrade;

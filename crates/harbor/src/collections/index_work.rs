@@ -98,10 +98,11 @@ impl IndexWork {
                 Some(page) => IndexStep::Fill { last: last.clone(), page },
                 None => IndexStep::Begin,
             },
-            IndexStep::Fill { page, .. } => {
-                table.fill(tx, page)?;
-                if page.is_at_end() { IndexStep::Finish(page.clone()) } else { IndexStep::List(page.clone()) }
-            }
+            IndexStep::Fill { page, .. } => match table.fill(tx, page)? {
+                false => IndexStep::Begin,
+                true if page.is_at_end() => IndexStep::Finish(page.clone()),
+                true => IndexStep::List(page.clone()),
+            },
             IndexStep::Finish(backfill) => table.end_backfill(backfill, true).map(|()| IndexStep::Begin)?,
             IndexStep::GiveUp(backfill) => table.end_backfill(backfill, false).map(|()| IndexStep::Purge)?,
         }))

@@ -16,6 +16,8 @@ pub trait Element: Sized {
     fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<Self>) -> Result<Self, String>;
     #[doc(hidden)]
     fn value_type() -> ValueType;
+    #[doc(hidden)]
+    fn field_type(path: &str) -> Option<ValueType>;
 }
 
 /// A value of any type, as it is stored.
@@ -73,6 +75,10 @@ impl Element for Item {
     fn value_type() -> ValueType {
         ValueType::Any
     }
+
+    fn field_type(_: &str) -> Option<ValueType> {
+        None
+    }
 }
 
 impl<T: Storable> Element for T {
@@ -86,5 +92,9 @@ impl<T: Storable> Element for T {
 
     fn value_type() -> ValueType {
         with_room(ValueType::of::<T>)
+    }
+
+    fn field_type(path: &str) -> Option<ValueType> {
+        with_room(|| ValueType::of_field::<T>(path))
     }
 }

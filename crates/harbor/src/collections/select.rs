@@ -8,7 +8,7 @@ use crate::encoding::ordered::OrderedKey;
 use crate::encoding::typed::to_cbor;
 use crate::error::Result;
 use crate::tree::Direction;
-use crate::tree::table::Selection;
+use crate::tree::table::{RawTable, Selection};
 use harbor_core::client::Mode;
 use serde::Serialize;
 use std::ops::{Bound, RangeBounds};
@@ -21,6 +21,8 @@ pub struct Select<'a, K, R> {
     selection: Result<Selection>,
     /// Whether another field of an index may be narrowed.
     is_open: bool,
+    /// How another language would store the row that it now reads under the key of `after`.
+    reread: Option<Vec<u8>>,
 }
 
 impl<K: OrderedKey, R: Element> Table<K, R> {
@@ -42,7 +44,7 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
 
 impl<'a, K: OrderedKey, R: Element> Select<'a, K, R> {
     fn new(table: &'a Table<K, R>, index: Option<String>) -> Self {
-        Select { table, is_open: index.is_some(), selection: Ok(Selection::of(index)) }
+        Select { table, is_open: index.is_some(), selection: Ok(Selection::of(index)), reread: None }
     }
 
     /// Only the rows that have this value in the index's next field.
@@ -80,26 +82,49 @@ impl<'a, K: OrderedKey, R: Element> Select<'a, K, R> {
         self.and(|selection| last.map(|last| selection.after = Some(last)))
     }
 
+    /// For a language whose type is not `R`: what it now reads under the key that `after` was given.
+    #[doc(hidden)]
+    pub fn rereading(self, key: &K, row: &R) -> Self {
+        Select { reread: self.table.encode(key, row).ok().map(|(_, row)| row), ..self }
+    }
+
     /// The rows with their keys. They are fetched together.
     pub fn rows(self, tx: &mut Tx) -> Result<Vec<(K, R)>> {
-        let (table, keys) = self.table.untyped.select(tx, &self.selection?)?;
-        let (handle, rows) = (&self.table.untyped.handle, table.get(tx, &keys, Mode::Read)?);
-        let pairs = std::iter::zip(keys, rows).map(|(key, row)| {
-            let row = row.ok_or_else(|| handle.error("an index names a row that is not there"))?;
-            Ok((handle.decode_key(&key)?, self.table.decode(&row)?))
-        });
-        pairs.collect()
+        let (typed, (table, selection)) = (self.table, self.open(tx)?);
+        let rows = table.select_rows(tx, &selection)?.into_iter();
+        rows.map(|(key, row)| Ok((typed.untyped.handle.decode_key(&key)?, typed.decode(&row)?))).collect()
     }
 
     /// Only their keys. That saves a trip, and does not conflict with a change of the rows' other fields.
     pub fn keys(self, tx: &mut Tx) -> Result<Vec<K>> {
-        let (_, keys) = self.table.untyped.select(tx, &self.selection?)?;
-        keys.iter().map(|key| self.table.untyped.handle.decode_key(key)).collect()
+        let (typed, (table, selection)) = (self.table, self.open(tx)?);
+        table.select(tx, &selection)?.iter().map(|key| typed.untyped.handle.decode_key(key)).collect()
     }
 
     /// How many they are. It costs as much as [`Select::keys`].
     pub fn count(self, tx: &mut Tx) -> Result<usize> {
-        Ok(self.table.untyped.select(tx, &self.selection?)?.1.len())
+        let (table, selection) = self.open(tx)?;
+        Ok(table.select(tx, &selection)?.len())
+    }
+
+    /// A default or an upgrade may give a row other values than those by which an index has it. So the page goes on from
+    /// the stored row, if that still reads with the values that `after` was given.
+    fn open(self, tx: &mut Tx) -> Result<(RawTable<'a>, Selection)> {
+        let mut selection = self.selection?;
+        let last = selection.after.as_ref().filter(|_| selection.index.is_some()).map(|(key, _)| key);
+        let foresee = |table: &RawTable| {
+            [table.foresee_selection(&selection), table.foresee_rows(last, Mode::Read)].concat()
+        };
+        let table = self.table.untyped.open(tx, foresee)?;
+        if let (Some(index), Some((key, row))) = (&selection.index, &mut selection.after)
+            && let Some(stored) =
+                table.get(tx, &[&key], Mode::Read)?.pop().flatten().filter(|it| **it != **row)
+            && let Some(reread) = self.reread.or_else(|| self.table.rewritten(&stored))
+            && table.sorts_alike(index, key, [row, &reread])
+        {
+            *row = stored.to_vec();
+        }
+        Ok((table, selection))
     }
 
     fn bounded(self, bounds: impl RangeBounds<K>, encode: impl Fn(&K) -> Result<Vec<u8>>) -> Self {

@@ -9,7 +9,7 @@ use crate::encoding::ordered::{AnyKey, OrderedKey};
 use crate::encoding::typed::Upgrades;
 use crate::encoding::value_type::TableTypes;
 use crate::error::Result;
-use crate::tree::table::{Declared, LoadStep, RawTable, RowsWritten, Selection};
+use crate::tree::table::{Declared, LoadStep, RawTable, RowsWritten};
 use crate::tree::{Changes, Index, PartId, Parts};
 use harbor_core::client::Mode;
 use std::borrow::Borrow;
@@ -65,11 +65,10 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
     /// Declares an index. The first write makes the table, with the indexes that its handle declares. To a table that
     /// exists, [`Harbor::build_indexes`](crate::Harbor::build_indexes) adds them.
     ///
-    /// A handle that declares a unique index refuses to write to a table that lacks it.
+    /// A handle that declares a unique index stores no row in a table that does not have it ready.
     #[must_use]
     pub fn with_index(mut self, index: Index) -> Self {
-        let index = index.for_rows(&self.untyped.declared.types().rows);
-        Arc::make_mut(&mut self.untyped.declared).indexes.push(index);
+        Arc::make_mut(&mut self.untyped.declared).add_index(index, R::field_type);
         self
     }
 
@@ -143,7 +142,13 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
 
     /// The indexes that the table has ready, whoever declared them.
     pub fn indexes(&self, tx: &mut Tx) -> Result<Vec<Index>> {
-        Ok(self.untyped.open(tx, |_| Vec::new())?.indexes())
+        Ok(self
+            .untyped
+            .open(tx, |_| Vec::new())?
+            .indexes()
+            .into_iter()
+            .map(Index::without_inferences)
+            .collect())
     }
 
     /// Removes all rows, however many, at the cost of one. The indexes stay. To delete the table's key drops those too.
@@ -174,6 +179,11 @@ impl<K: OrderedKey, R: Element> Table<K, R> {
 
     pub(super) fn encode_key(&self, key: &impl OrderedKey) -> Result<Vec<u8>> {
         self.untyped.handle.encode_key(&key.to_key())
+    }
+
+    /// What would be stored for the row that this reads as.
+    pub(super) fn rewritten(&self, row: &[u8]) -> Option<Vec<u8>> {
+        Some(self.decode(row).ok()?.to_item(&self.upgrades).ok()?.to_stored())
     }
 
     pub(super) fn decode(&self, row: &[u8]) -> Result<R> {
@@ -222,11 +232,6 @@ impl TableHandle {
             self.handle.save(tx, table.root())?;
         }
         Ok(result)
-    }
-
-    pub(super) fn select(&self, tx: &mut Tx, selection: &Selection) -> Result<(RawTable<'_>, Vec<Bytes>)> {
-        let table = self.open(tx, |table| table.foresee_selection(selection))?;
-        table.select(tx, selection).map(|keys| (table, keys))
     }
 
     fn get(&self, tx: &mut Tx, keys: &[Vec<u8>], mode: Mode) -> Result<Vec<Option<Bytes>>> {

@@ -3,11 +3,11 @@
 //! The form is that of [a map's keys](super::ordered), with two additions. `None` comes before all else. And numbers go
 //! by value, so that `14` and `14.0` are one: a float is its floor, and then its fraction if it has one.
 
-use super::ordered::{AnyKey, BYTES, DEEPEST, END, TEXT, TUPLE, append_string};
+use super::moment::{instant, sorting_text};
+use super::ordered::{AnyKey, BYTES, DEEPEST, END, TEXT, TUPLE, append_string, take_string};
 use super::typed::cbor::{Head, has_next, split};
-use serde::{Deserialize, Serialize};
-use time::OffsetDateTime;
-use time::format_description::well_known::Rfc3339;
+use super::value_type::ValueType;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// In CBOR.
 const NULL: u8 = 0xf6;
@@ -22,8 +22,58 @@ const FRACTION: u8 = 0xfe;
 pub(crate) struct IndexedField {
     /// Its name, after those of the fields that it lies within, with dots between them.
     pub path: String,
-    /// It holds a time as text, and is sorted by the instant.
-    pub is_time: bool,
+    #[serde(alias = "is_time", deserialize_with = "sorting_or_flag")]
+    pub sorting: Sorting,
+}
+
+/// How an index sorts the text in a field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Sorting {
+    /// As text, since nothing has said what it holds. Up to format 31, all fields were so but those known to be times.
+    Unsaid,
+    /// It holds times only, which go by their instants.
+    Time,
+    /// Whatever is a time or a date goes in the order of time, among any other text.
+    Mixed,
+    /// As text, since its type holds no time.
+    Plain,
+}
+
+impl Sorting {
+    /// For a field that may be stored in [these forms](ValueType::forms_at).
+    pub fn of(forms: &[&ValueType]) -> Sorting {
+        let forms = || forms.iter().filter(|it| ***it != ValueType::Null);
+        if forms().any(|it| it.may_hold_moments()) {
+            if forms().all(|it| matches!(it, ValueType::Time(_))) { Sorting::Time } else { Sorting::Mixed }
+        } else if forms().next().is_none() || forms().any(|it| it.is_untyped()) {
+            Sorting::Unsaid
+        } else {
+            Sorting::Plain
+        }
+    }
+
+    pub fn knows_times(self) -> bool {
+        matches!(self, Sorting::Time | Sorting::Mixed)
+    }
+}
+
+/// Exports of format 31 say only whether it is a time.
+fn sorting_or_flag<'de, D: Deserializer<'de>>(from: D) -> Result<Sorting, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Exported {
+        IsTime(bool),
+        Sorting(Sorting),
+    }
+    if !from.is_human_readable() {
+        return Sorting::deserialize(from);
+    }
+    Ok(match Exported::deserialize(from)? {
+        Exported::IsTime(true) => Sorting::Time,
+        Exported::IsTime(false) => Sorting::Unsaid,
+        Exported::Sorting(sorting) => sorting,
+    })
 }
 
 impl IndexedField {
@@ -41,14 +91,14 @@ impl IndexedField {
 
     /// Appends the sorting form of a value of this field. Returns whether that is other than `None`.
     pub fn append(&self, value: Option<&[u8]>, bytes: &mut Vec<u8>) -> Result<bool, String> {
-        let start = bytes.len();
+        let (start, is_time) = (bytes.len(), self.sorting == Sorting::Time);
         let appended = match value.map(|mut value| (value, Head::take(&mut value))) {
-            None | Some((_, Some(Head::Null))) => append(&mut &[NULL][..], bytes, 0),
-            Some((_, Some(Head::Text(text)))) if self.is_time => {
-                instant(text).and_then(|it| put(AnyKey::Int(it), bytes))
+            None | Some((_, Some(Head::Null))) => append(&mut &[NULL][..], bytes, self.sorting, 0),
+            Some((_, Some(Head::Text(text)))) if is_time => {
+                instant(text).ok_or(NO_TIME).and_then(|it| put(AnyKey::Int(it), bytes))
             }
-            Some(_) if self.is_time => Err(NO_TIME),
-            Some((mut value, _)) => append(&mut value, bytes, DEEPEST),
+            Some(_) if is_time => Err(NO_TIME),
+            Some((mut value, _)) => append(&mut value, bytes, self.sorting, DEEPEST),
         };
         appended
             .map(|()| bytes[start] != NONE)
@@ -58,18 +108,42 @@ impl IndexedField {
 
 const NO_TIME: &str = "is not a time such as \"2030-01-31T12:00:00Z\"";
 
-/// In nanoseconds. A time without a zone counts as UTC.
-fn instant(text: &[u8]) -> Result<i128, &'static str> {
-    let (text, parse) = (String::from_utf8_lossy(text), |text: &str| OffsetDateTime::parse(text, &Rfc3339));
-    let time = parse(&text).or_else(|_| parse(&format!("{text}Z")));
-    time.map(OffsetDateTime::unix_timestamp_nanos).map_err(|_| NO_TIME)
+/// Takes the sorting form of one value that was sorted as text. Returns whether any of that belongs elsewhere in the order
+/// of time. `None` if it is malformed.
+pub(crate) fn take_misplaced(sorted: &mut &[u8]) -> Option<bool> {
+    let mut is_misplaced = false;
+    match *sorted.first()? {
+        NONE => *sorted = &sorted[1..],
+        FAR_BELOW => *sorted = sorted.get(10..)?,
+        TUPLE => {
+            *sorted = &sorted[1..];
+            while *sorted.first()? != END {
+                is_misplaced |= take_misplaced(sorted)?;
+            }
+            *sorted = &sorted[1..];
+        }
+        TEXT => {
+            *sorted = &sorted[1..];
+            is_misplaced = sorting_text(&take_string(sorted)?).is_some();
+        }
+        _ => {
+            AnyKey::take(sorted, 0)?;
+            if sorted.first() == Some(&FRACTION) {
+                *sorted = sorted.get(10..)?;
+            }
+        }
+    }
+    Some(is_misplaced)
 }
+
+/// From the first and below the second lie the sorting forms of all text that begins with a sign.
+pub(crate) const SIGNED_TEXT: [[u8; 2]; 2] = [[TEXT, b'+'], [TEXT, b'-' + 1]];
 
 fn put(key: AnyKey, bytes: &mut Vec<u8>) -> Result<(), &'static str> {
     key.append(bytes, 0).ok_or("holds a NaN")
 }
 
-fn append(rest: &mut &[u8], bytes: &mut Vec<u8>, depth: usize) -> Result<(), &'static str> {
+fn append(rest: &mut &[u8], bytes: &mut Vec<u8>, sorting: Sorting, depth: usize) -> Result<(), &'static str> {
     match Head::take(rest).ok_or("is malformed")? {
         Head::Null => bytes.push(NONE),
         Head::Bool(flag) => put(AnyKey::Bool(flag), bytes)?,
@@ -77,13 +151,16 @@ fn append(rest: &mut &[u8], bytes: &mut Vec<u8>, depth: usize) -> Result<(), &'s
             put(AnyKey::Int(head.integer().ok_or("holds an integer that does not fit an `i128`")?), bytes)?
         }
         Head::Float(bits) => append_float(f64::from_bits(bits), bytes)?,
-        Head::Text(text) => append_string(bytes, TEXT, text),
+        Head::Text(text) => {
+            let respelled = (sorting == Sorting::Mixed).then(|| sorting_text(text)).flatten();
+            append_string(bytes, TEXT, respelled.as_deref().unwrap_or(text))
+        }
         Head::Bytes(string) => append_string(bytes, BYTES, string),
         Head::List(mut left) => {
             let depth = depth.checked_sub(1).ok_or("is nested too deeply")?;
             bytes.push(TUPLE);
             while has_next(&mut left, rest) {
-                append(rest, bytes, depth)?;
+                append(rest, bytes, sorting, depth)?;
             }
             bytes.push(END);
         }
@@ -116,7 +193,8 @@ mod tests {
     use ciborium::{Value, cbor};
 
     fn sorting(value: &impl Serialize, is_time: bool) -> Result<Vec<u8>, String> {
-        let (field, mut bytes) = (IndexedField { path: "x".into(), is_time }, Vec::new());
+        let sorting = if is_time { Sorting::Time } else { Sorting::Plain };
+        let (field, mut bytes) = (IndexedField { path: "x".into(), sorting }, Vec::new());
         field.append(Some(&to_cbor(value)?), &mut bytes).map(|_| bytes)
     }
 
@@ -125,6 +203,8 @@ mod tests {
         for pair in values.windows(2) {
             let [low, high] = [&pair[0], &pair[1]].map(|value| sorting(value, is_time).unwrap());
             assert!([&low[..], &[ABOVE_TAGS]].concat() < high, "{pair:?}");
+            let mut both = &[&low[..], &high].concat()[..];
+            assert_eq!((take_misplaced(&mut both), both), (Some(false), &high[..]), "{pair:?}");
         }
     }
 
@@ -195,7 +275,7 @@ mod tests {
     #[test]
     fn a_field_is_found_by_its_path() {
         let row = to_cbor(&cbor!({"place" => {"block" => 7}, "ship" => null}).unwrap()).unwrap();
-        let find = |path: &str| IndexedField { path: path.into(), is_time: false }.find(&row);
+        let find = |path: &str| IndexedField { path: path.into(), sorting: Sorting::Plain }.find(&row);
         assert_eq!(find("place.block"), Some(&[7][..]));
         assert_eq!(find("ship.name"), Some(&to_cbor(&()).unwrap()[..]));
         assert_eq!([find("block"), find("place.row"), find("place.block.row")], [None; 3]);

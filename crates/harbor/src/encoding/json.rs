@@ -68,7 +68,7 @@ pub fn check_integers(json: &[u8]) -> Result<(), String> {
         word.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit())
             && word.parse::<i64>().is_err()
             && word.parse::<u64>().is_err()
-            && word.parse::<f64>().is_ok_and(|float| float.to_string() != *word)
+            && word.parse::<f64>().is_ok_and(|float| format!("{float:.0}") != *word)
     };
     match json.split(ends_number).filter_map(|word| str::from_utf8(word).ok()).find(is_rounded) {
         Some(digits) => Err(format!(

@@ -8,6 +8,7 @@ pub(crate) mod fields;
 pub(crate) mod json;
 pub(crate) mod keys;
 pub(crate) mod marker;
+pub(crate) mod moment;
 pub(crate) mod notes;
 pub(crate) mod ordered;
 pub(crate) mod typed;

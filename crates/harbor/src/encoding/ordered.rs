@@ -112,7 +112,7 @@ impl AnyKey {
         Some(())
     }
 
-    fn take(bytes: &mut &[u8], depth: usize) -> Option<AnyKey> {
+    pub(super) fn take(bytes: &mut &[u8], depth: usize) -> Option<AnyKey> {
         Some(match *bytes.split_off_first()? {
             tag @ (FALSE | TRUE) => AnyKey::Bool(tag == TRUE),
             tag if (ZERO - 17..=ZERO + 16).contains(&tag) => {
@@ -176,7 +176,7 @@ pub(super) fn append_string(bytes: &mut Vec<u8>, tag: u8, string: &[u8]) {
     bytes.push(END);
 }
 
-fn take_string(bytes: &mut &[u8]) -> Option<Vec<u8>> {
+pub(super) fn take_string(bytes: &mut &[u8]) -> Option<Vec<u8>> {
     let mut string = Vec::new();
     loop {
         let byte = *bytes.split_off_first()?;

@@ -103,10 +103,8 @@ impl<'a> JsonTable<'a> {
 
     /// Keys with their rows.
     pub fn select(&self, parts: &mut dyn Parts, query: &JsonQuery) -> Result<Vec<(String, String)>> {
-        let keys = self.table.select(parts, &self.selection(query)?)?;
-        let pairs = std::iter::zip(&keys, self.table.get(parts, &keys, Mode::Read)?);
-        let pairs = pairs.map(|(key, row)| {
-            Some((json::to_text(&AnyKey::parse(key)?.into_value()), to_json(&item(&row?)?)))
+        let pairs = self.table.select_rows(parts, &self.selection(query)?)?.into_iter().map(|(key, row)| {
+            Some((json::to_text(&AnyKey::parse(&key)?.into_value()), to_json(&item(&row)?)))
         });
         pairs.collect::<Option<_>>().ok_or_else(|| self.refusal(NO_ROW))
     }

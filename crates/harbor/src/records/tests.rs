@@ -364,5 +364,5 @@ fn an_export_leaves_out_an_unfinished_index_that_its_rows_do_not_fit() {
             .unwrap();
     }
     let first = Export::take(&harbor, b"yard", Scope::Key, || {}).unwrap().lines().next().unwrap();
-    assert_eq!(first.definition.unwrap().indexes, [Index::new("plain", ["n"])]);
+    assert_eq!(Vec::from_iter(first.definition.unwrap().indexes.iter().map(Index::name)), ["plain"]);
 }

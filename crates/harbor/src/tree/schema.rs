@@ -10,7 +10,7 @@
 use super::node::Pair;
 use super::parts::{is_row_number, row_number};
 use crate::encoding::envelope::Kind;
-use crate::encoding::fields::IndexedField;
+use crate::encoding::fields::{IndexedField, Sorting};
 use crate::encoding::ordered::AnyKey;
 use crate::encoding::typed;
 use crate::encoding::value_type::{TableTypes, ValueType};
@@ -68,7 +68,7 @@ pub(super) enum IndexState {
 
 /// An index of a [`Table`](crate::Table), which sorts the rows by some of their fields.
 ///
-/// A field may hold a number, a string, a `bool`, a variant without data, a list or a tuple of those, or `None`, which
+/// A field may hold a number, a string, a `bool`, a time, a date, a variant without data, a list or a tuple of those, or `None`, which
 /// sorts first. Numbers go by value, whatever their type. Rows with equal values are in the order of their keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
@@ -82,8 +82,10 @@ pub struct Index {
 impl Index {
     /// The fields are named as they are stored, so after any `#[serde(rename)]`. `place.block` names a field within another.
     pub fn new(name: impl Into<String>, fields: impl IntoIterator<Item = impl Into<String>>) -> Index {
-        let fields =
-            fields.into_iter().map(|path| IndexedField { path: path.into(), is_time: false }).collect();
+        let fields = fields
+            .into_iter()
+            .map(|path| IndexedField { path: path.into(), sorting: Sorting::Unsaid })
+            .collect();
         Index { name: name.into(), fields, is_unique: false, is_rising: false, is_optional: false }
     }
 
@@ -110,8 +112,8 @@ impl Index {
         Index { is_optional: true, ..self }
     }
 
-    /// Says that one of its fields holds a time as RFC 3339 text, as `chrono` and `jiff` write it. It is then sorted by the
-    /// instant, and not as text. A time without a zone counts as UTC. A field of one of `chrono`'s times is so already.
+    /// Says that one of its fields holds a time as RFC 3339 text, as `jiff` writes it. It is then sorted by the instant, and
+    /// not as text. A time without a zone counts as UTC. One of `chrono`'s times is so already, wherever it lies.
     ///
     /// # Panics
     /// If that is none of its fields.
@@ -121,16 +123,14 @@ impl Index {
             .iter_mut()
             .find(|it| it.path == field)
             .expect("`time` takes one of the index's fields")
-            .is_time = true;
+            .sorting = Sorting::Time;
         self
     }
 
-    /// With each field that is a time in these rows among its times.
-    pub(crate) fn for_rows(mut self, rows: &ValueType) -> Index {
-        for field in &mut self.fields {
-            field.is_time |=
-                rows.at(&field.path).into_iter().flatten().any(|it| matches!(it, ValueType::Time(_)));
-        }
+    /// As a program could have declared it, without what its type has added.
+    pub(crate) fn without_inferences(mut self) -> Index {
+        let inferred = self.fields.iter_mut().filter(|it| it.sorting != Sorting::Time);
+        inferred.for_each(|it| it.sorting = Sorting::Unsaid);
         self
     }
 
@@ -138,12 +138,7 @@ impl Index {
     #[doc(hidden)]
     pub fn unsortable_field(&self, rows: &ValueType) -> Option<&str> {
         let mut paths = self.fields.iter().map(|field| &field.path[..]);
-        paths.find(|path| {
-            rows.at(path)
-                .into_iter()
-                .flatten()
-                .any(|it| !matches!(it, ValueType::Time(_)) && !it.sorts_as_stored())
-        })
+        paths.find(|path| !rows.forms_at(path).iter().all(|it| it.is_sortable()))
     }
 
     /// Its name.
@@ -151,9 +146,31 @@ impl Index {
         &self.name
     }
 
-    /// Whether both give the same answers, and refuse the same duplicates.
-    pub(crate) fn acts_like(&self, other: &Index) -> bool {
-        (&self.fields, self.is_unique) == (&other.fields, other.is_unique)
+    /// Whether this stored index is the one that is declared, even if it has to be built again.
+    pub(super) fn is_same_as(&self, declared: &Index) -> bool {
+        let is_same = |(own, wanted): (&IndexedField, &IndexedField)| {
+            own.path == wanted.path && (own.sorting, wanted.sorting) != (Sorting::Time, Sorting::Plain)
+        };
+        (self.fields.len(), self.is_unique) == (declared.fields.len(), declared.is_unique)
+            && self.fields.iter().zip(&declared.fields).all(is_same)
+    }
+
+    /// Whether its entries are also those that such a declared index needs.
+    pub(super) fn has_entries_for(&self, declared: &Index) -> bool {
+        let mut fields = self.fields.iter().zip(&declared.fields);
+        fields.all(|(own, wanted)| own.sorting.knows_times() || !wanted.sorting.knows_times())
+            && (declared.is_optional || !self.is_optional)
+    }
+
+    /// With all that such a declared index says, as far as that changes no entry.
+    pub(super) fn updated(&self, declared: &Index) -> Index {
+        let mut index = Index { is_optional: self.is_optional || declared.is_optional, ..self.clone() };
+        for (own, wanted) in index.fields.iter_mut().zip(&declared.fields) {
+            if (own.sorting, wanted.sorting) == (Sorting::Unsaid, Sorting::Plain) {
+                own.sorting = Sorting::Plain;
+            }
+        }
+        index
     }
 
     fn check(&self) -> Result<(), String> {
@@ -207,13 +224,12 @@ impl Schema {
         Some(Schema { stored_types, types: OnceLock::new(), ..self.clone() })
     }
 
+    /// If it has one of that name, the new one takes its place once it is ready.
     pub(super) fn add(&mut self, index: &Index, serial: u64, state: IndexState) -> Result<(), String> {
         index.check()?;
-        if self.named(&index.name).is_some() {
-            return Err(format!("it has two indexes that are named {:?}", index.name));
-        }
         let free = (BY_KEY + 1..=u8::MAX).find(|&number| self.indexes.iter().all(|it| it.number != number));
-        let number = free.filter(|_| self.kept().count() < MAX_INDEXES);
+        let number =
+            free.filter(|_| self.in_use().filter(|it| it.index.name != index.name).count() < MAX_INDEXES);
         let number = number.ok_or_else(|| format!("it cannot have more than {MAX_INDEXES} indexes"))?;
         let stripes = if index.is_rising { STRIPES } else { 1 };
         self.indexes.push(StoredIndex { number, serial, stripes, state, index: index.clone() });
@@ -225,6 +241,23 @@ impl Schema {
         self.indexes.iter().filter(|stored| stored.state != IndexState::Dropped)
     }
 
+    /// Those, but for any that is being built to replace another.
+    pub(super) fn in_use(&self) -> impl Iterator<Item = &StoredIndex> {
+        self.kept()
+            .filter(|stored| self.named(&stored.index.name).is_some_and(|it| it.number == stored.number))
+    }
+
+    /// Drops each index of which a later one of the same name is ready.
+    pub(super) fn drop_replaced(&mut self) {
+        let mut rest = &mut self.indexes[..];
+        while let Some(stored) = rest.split_off_first_mut() {
+            if rest.iter().any(|it| it.state == IndexState::Ready && it.index.name == stored.index.name) {
+                stored.state = IndexState::Dropped;
+            }
+        }
+    }
+
+    /// The one that is in use.
     pub(super) fn named(&self, name: &str) -> Option<&StoredIndex> {
         self.kept().find(|stored| stored.index.name == name)
     }

@@ -130,6 +130,32 @@ fn what_a_table_refuses_is_explained_and_changes_nothing() {
     assert_eq!(must_agree(&cluster.nodes[0], "by seal", |row| row.seal), 10);
 }
 
+#[test]
+fn bug_3050_pages_have_each_row_once_though_an_upgrade_changes_its_indexed_value() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Old {
+        departure: u32,
+    }
+    let cluster = one_node();
+    let index = || Index::new("by departure", ["departure"]);
+    let yard =
+        Yard::new("yard").with_index(index()).upgrade_from(|old: Old| Ok(container(1000 * old.departure)));
+    on(&cluster.nodes[0], &yard, move |yard, tx| {
+        Table::new("yard").with_index(index()).extend(tx, (0..30_u32).map(|n| (n, Old { departure: n })))?;
+        for reverses in [false, true] {
+            let query = || if reverses { yard.by("by departure").rev() } else { yard.by("by departure") };
+            let (mut keys, mut page) = (Vec::new(), query().limit(7).rows(tx)?);
+            while let Some((key, row)) = page.last().filter(|_| keys.len() < 100) {
+                keys.extend(page.iter().map(|it| it.0));
+                page = query().limit(7).after(key, row).rows(tx)?;
+            }
+            assert_eq!(keys, query().keys(tx)?);
+        }
+        Ok(())
+    })
+    .unwrap();
+}
+
 /// Both have seen the range empty before either writes. Their rows, and their stripes as a rule, differ.
 #[test]
 fn two_who_find_a_range_empty_cannot_both_fill_it() {

@@ -27,8 +27,22 @@ fn entry(keyspace: &mut Keyspace, kind: Kind, key: &[u8]) -> Outcome<Option<Entr
     }
 }
 
+fn item(entry: Entry) -> Item {
+    Item { kind: entry.kind, bytes: entry.data.to_vec() }
+}
+
+fn shared_types(keyspace: &mut Keyspace) -> Outcome<SharedTypes> {
+    let types = entry(keyspace, Kind::Typed, SHARED_TYPES.as_bytes())?.map(item);
+    Ok(SharedTypes::parse(types.as_ref().map(|it| &it.bytes[..]))
+        .map_err(|problem| format!("ERR {problem}"))?)
+}
+
+/// A shared type may have values that are stored as strings, such as a number or a variant with no data.
 fn record(keyspace: &mut Keyspace, key: &[u8]) -> Outcome<Option<Item>> {
-    Ok(entry(keyspace, Kind::Typed, key)?.map(|entry| Item { kind: entry.kind, bytes: entry.data.to_vec() }))
+    let Some(entry) = keyspace.get(key)? else { return Ok(None) };
+    let is_record = entry.kind == Kind::Typed
+        || entry.kind.is_string() && shared_types(keyspace)?.of(client_name(key)).is_some();
+    if is_record { Ok(Some(item(entry))) } else { Err(WRONG_TYPE.into()) }
 }
 
 pub fn json_get(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -43,9 +57,8 @@ pub fn json_get(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 
 pub fn json_set(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     is_listed(&args[2])?;
-    let (old, types) = (record(keyspace, &args[1])?, record(keyspace, SHARED_TYPES.as_bytes())?);
-    let types = SharedTypes::parse(types.as_ref().map(|types| &types.bytes[..]));
-    let new = types.and_then(|types| types.record(client_name(&args[1]), &args[3], old.as_ref()));
+    let old = record(keyspace, &args[1])?;
+    let new = shared_types(keyspace)?.record(client_name(&args[1]), &args[3], old.as_ref());
     let Item { kind, bytes } = new.map_err(|problem| format!("ERR {problem}"))?;
     keyspace.update(kind, &args[1], bytes).map(|()| Reply::OK)
 }

@@ -1,7 +1,7 @@
 //! The libraries' records and tables, through the Redis protocol.
 
 use crate::cluster::Cluster;
-use harbor::collections::AnyKey;
+use harbor::collections::{AnyKey, IndexWork};
 use harbor::{Index, Map, Object, Table};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -218,4 +218,54 @@ fn a_row_is_added_changed_and_read_with_no_trip_once_its_table_is_known() {
     assert!(added < 500 && changed < 50, "{added} trips to add 2,000 rows, and {changed} to change them");
     let by_seal = cluster.nodes[0].atomically(move |tx| yard.by("seal").range(1000..).rows(tx)).unwrap();
     assert!(by_seal.iter().map(|(_, row)| (row.seal, row.tonnes)).eq((1000..3000).map(|seal| (seal, 2.0))));
+}
+
+#[test]
+fn bug_4101_an_index_that_is_built_across_a_rename_has_every_row() {
+    let cluster = Cluster::start(1);
+    let (node, mut client) = (&cluster.nodes[0], cluster.client(0));
+    let yard = yard(&cluster).with_index(Index::new("ship", ["ship"]));
+    for away in 1..9 {
+        let (mut next, mut steps) = (Some(IndexWork::to_build(&yard).in_batches_of(200)), 0..);
+        while let Some(work) = next {
+            let is_away = steps.next() == Some(away);
+            if is_away {
+                client.converse("RENAME yard old -> +OK");
+            }
+            next = node.atomically(move |tx| work.run(tx)).unwrap();
+            if is_away {
+                client.converse("RENAME old yard -> +OK");
+            }
+        }
+        let table = yard.clone();
+        assert_eq!(node.atomically(move |tx| table.by("ship").count(tx)).unwrap(), 500);
+        node.drop_index(&yard, "ship").unwrap();
+    }
+}
+
+#[test]
+fn bug_3054_a_table_forgets_an_older_type_for_one_that_cannot_be_described() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Old {
+        depth: f32,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct New {
+        depth: f64,
+        length: u32,
+        #[serde(flatten)]
+        other: harbor::OtherFields,
+    }
+    let cluster = Cluster::start(1);
+    let (node, mut ask, index) = (&cluster.nodes[0], connect(&cluster), Index::new("depth", ["depth"]));
+    node.build_indexes(&Table::<u32, Old>::new("berths").with_index(index.clone())).unwrap();
+    let berths = Table::<u32, New>::new("berths").with_index(index);
+    node.build_indexes(&berths).unwrap();
+    let found = node.atomically(move |tx| {
+        berths.insert(tx, &1, &New { depth: 12.1, length: 300, other: Default::default() })?;
+        berths.by("depth").equal(12.1).keys(tx)
+    });
+    assert_eq!(found.unwrap(), [1]);
+    assert_eq!(ask(&["TABLE.RANGE", "berths", "BY", "depth", "EQUAL", "12.1"]).unwrap().len(), 2);
+    assert!(ask(&["TABLE.SET", "berths", "2", r#"{"depth": 9}"#]).unwrap_err().contains("only by a program"));
 }

@@ -126,13 +126,20 @@ impl ValueType {
         taken.ok_or(NOT_OF_ITS_TYPE)
     }
 
+    fn takes_null(&self) -> bool {
+        self.take(&Value::Null, None, Trust::All).is_ok()
+    }
+
     /// For a set's items, or a map's keys.
     fn are_distinct<'a>(
         &self,
-        mut all: impl ExactSizeIterator<Item = &'a Value>,
+        mut all: impl ExactSizeIterator<Item = &'a Value> + Clone,
         trust: Trust,
     ) -> Conformed<()> {
-        if all.len() > 1 && !self.has_one_spelling() && trust == Trust::Stored {
+        // Python cannot hash a list or a dict.
+        let has_compounds =
+            self.forms().contains(&&ValueType::Any) && all.clone().any(|it| it.is_array() || it.is_map());
+        if (has_compounds || all.len() > 1 && !self.has_one_spelling()) && trust == Trust::Stored {
             return Err(flaw(ONLY_ITS_PROGRAM));
         }
         let mut seen = HashSet::new();
@@ -191,10 +198,10 @@ fn record(fields: &[RecordField], given: &[(Value, Value)], old: Option<&Value>,
         let (step, old_value) = (|| format!(".{name}"), olds.get(&name[..]).copied());
         let value = match (news.remove(&name[..]), presence) {
             (Some(new), _) => of.within(Some(&step), new, old_value, trust)?,
-            (None, Presence::NullByDefault) => Value::Null,
+            (None, Presence::NullByDefault) if of.takes_null() => Value::Null,
             (None, Presence::Defaulted | Presence::OmittedIfEmpty) => continue,
             (None, Presence::Uncertain) if old.is_some() && old_value.is_none() => continue,
-            (None, Presence::Needed | Presence::Uncertain) => {
+            (None, Presence::Needed | Presence::NullByDefault | Presence::Uncertain) => {
                 lacking.get_or_insert(name);
                 continue;
             }

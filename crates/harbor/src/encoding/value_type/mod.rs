@@ -8,6 +8,7 @@ mod probe;
 mod spelling;
 #[cfg(test)]
 mod tests;
+mod writing;
 
 pub use conform::Trust;
 pub use spelling::TimeSpelling;
@@ -95,12 +96,10 @@ pub struct TableTypes {
 }
 
 impl TableTypes {
-    /// With each of `newer` that says anything.
+    /// With each of `newer`, unless that names no type.
     pub(crate) fn updated(&self, newer: &TableTypes) -> TableTypes {
-        let choose = |old: &ValueType, new: &ValueType| {
-            let says_less = *new == ValueType::Any || *new == ValueType::unknown() && *old != ValueType::Any;
-            if says_less { old.clone() } else { new.clone() }
-        };
+        let choose =
+            |old: &ValueType, new: &ValueType| if *new == ValueType::Any { old } else { new }.clone();
         TableTypes { keys: choose(&self.keys, &newer.keys), rows: choose(&self.rows, &newer.rows) }
     }
 }
@@ -128,33 +127,62 @@ impl ValueType {
         }
     }
 
-    /// What the field with this path may be stored as. `None` if it does not say.
-    pub(crate) fn at(&self, path: &str) -> Option<Vec<&ValueType>> {
-        let mut found = self.alternatives();
+    /// Its alternatives, but an [unknown](ValueType::unknown) one stays so.
+    pub(crate) fn forms(&self) -> Vec<&ValueType> {
+        match self {
+            ValueType::Checked(inner) if !self.is_unknown() => inner.forms(),
+            ValueType::Either(types) => types.iter().flat_map(ValueType::forms).collect(),
+            _ => vec![self],
+        }
+    }
+
+    /// The forms of the field with this path.
+    pub(crate) fn forms_at(&self, path: &str) -> Vec<&ValueType> {
+        let mut found = self.forms();
         for name in path.split('.') {
             let mut next = Vec::new();
             for outer in found {
                 match outer {
-                    ValueType::Record(fields) => next.extend(
-                        fields.iter().filter(|it| it.name == name).flat_map(|it| it.of.alternatives()),
-                    ),
-                    ValueType::Map(_, values) => next.extend(values.alternatives()),
-                    ValueType::Any | ValueType::Json | ValueType::Null => next.push(outer),
+                    ValueType::Record(fields) => {
+                        next.extend(fields.iter().filter(|it| it.name == name).flat_map(|it| it.of.forms()))
+                    }
+                    ValueType::Map(_, values) => next.extend(values.forms()),
+                    ValueType::Any | ValueType::Json | ValueType::Null | ValueType::Checked(_) => {
+                        next.push(outer)
+                    }
                     _ => {}
                 }
             }
             found = next;
         }
-        let says_nothing = found.iter().all(|it| **it == ValueType::Null) || found.contains(&&ValueType::Any);
-        (!says_nothing).then_some(found)
+        found
     }
 
-    /// Whether the order of its stored form is that of its values.
-    pub(crate) fn sorts_as_stored(&self) -> bool {
+    pub(crate) fn is_unknown(&self) -> bool {
+        matches!(self, ValueType::Checked(inner) if **inner == ValueType::Any)
+    }
+
+    /// Whether its program takes the data as it is stored.
+    pub(crate) fn is_untyped(&self) -> bool {
+        matches!(self, ValueType::Any | ValueType::Json)
+    }
+
+    /// Whether any text in it may be a time or a date.
+    pub(crate) fn may_hold_moments(&self) -> bool {
+        self.forms().into_iter().any(|it| match it {
+            ValueType::Time(_) | ValueType::Date | ValueType::Checked(_) => true,
+            ValueType::List(of) | ValueType::Set(of) => of.may_hold_moments(),
+            ValueType::Tuple(types) => types.iter().any(ValueType::may_hold_moments),
+            _ => false,
+        })
+    }
+
+    /// Whether an index can have its values in their order.
+    pub(crate) fn is_sortable(&self) -> bool {
         self.alternatives().into_iter().all(|it| match it {
-            ValueType::Decimal | ValueType::Duration | ValueType::Set(_) | ValueType::Time(_) => false,
-            ValueType::List(of) => of.sorts_as_stored(),
-            ValueType::Tuple(types) => types.iter().all(ValueType::sorts_as_stored),
+            ValueType::Decimal | ValueType::Duration | ValueType::Set(_) => false,
+            ValueType::List(of) => of.is_sortable(),
+            ValueType::Tuple(types) => types.iter().all(ValueType::is_sortable),
             _ => true,
         })
     }
@@ -181,8 +209,11 @@ impl ValueType {
                 ValueType::Time(_) | ValueType::Date | ValueType::Uuid | ValueType::Decimal,
                 Value::Text(text),
             ) => {
-                let spelled = self.spelled(text).filter(|_| how != Sought::Prefix).map(Value::Text);
-                return spelled.or_else(|| (how != Sought::Equal).then(|| value.clone()));
+                return if how == Sought::Prefix {
+                    Some(value.clone())
+                } else {
+                    self.spelled(text).map(Value::Text)
+                };
             }
             (ValueType::Names(names), Value::Text(text)) => how != Sought::Equal || names.contains(text),
             (ValueType::Integer { .. } | ValueType::F32 | ValueType::Float, _) => {

@@ -6,7 +6,6 @@
 
 use super::{Presence, RecordField, TimeSpelling, ValueType};
 use crate::encoding::typed;
-use ciborium::Value;
 use serde::Serialize;
 use serde::de::value::Error;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Error as _, IntoDeserializer, Visitor};
@@ -18,11 +17,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 /// Beyond so many parts, and so deep, nothing is said.
 const MOST_PARTS: usize = 500;
 const DEEPEST: usize = 16;
+/// In place of the name of a type that a probe is not told.
+const HIDDEN: &str = "?";
 
 #[derive(Clone, Copy)]
-enum Turn {
+enum Turn<'a> {
     /// A field, or a variant.
-    Name(&'static str),
+    Name(&'a str),
     /// Of a tuple. A map's key is 0, and its value 1. Anything else with one part has 0.
     Nth(usize),
 }
@@ -35,6 +36,8 @@ enum Asked {
     Tuple(usize),
     Map,
     Struct(&'static [&'static str]),
+    /// A struct with a flattened field, which does not list its names.
+    OpenStruct,
     Enum(&'static [&'static str]),
     UnitVariant,
 }
@@ -50,7 +53,7 @@ struct Findings {
 
 #[derive(Clone, Copy)]
 struct Probe<'a> {
-    path: &'a [Turn],
+    path: &'a [Turn<'a>],
     /// The name of the type that is being read here.
     of: &'static str,
     findings: &'a Findings,
@@ -58,9 +61,9 @@ struct Probe<'a> {
     given: usize,
 }
 
-struct Describer {
+struct Describer<'a> {
     probe: fn(Probe),
-    path: Vec<Turn>,
+    path: Vec<Turn<'a>>,
     /// The types that the end of the path lies within.
     outer: Vec<&'static str>,
     parts: usize,
@@ -69,65 +72,46 @@ struct Describer {
 impl ValueType {
     /// Describes `T`.
     pub fn of<T: Serialize + DeserializeOwned>() -> ValueType {
-        // Code of the user's may unwrap the probe's error.
-        let probe =
-            |probe: Probe| _ = catch_unwind(AssertUnwindSafe(|| probe.enter(std::marker::PhantomData::<T>)));
-        let (mut described, _) =
-            Describer { probe, path: Vec::new(), outer: Vec::new(), parts: 0 }.describe();
-        described.find_omissions(&|value| typed::rewritten::<T>(&value));
+        let (mut described, _) = Describer::of::<T>().describe();
+        described.try_writing(&|value| catch_unwind(|| typed::rewritten::<T>(&value)).ok()?);
         described
     }
 
-    /// Tries which fields are left out when they are empty. `again` gives what the type writes for a value at this place.
-    fn find_omissions(&mut self, again: &dyn Fn(Value) -> Option<Value>) {
-        let empty = self.empty();
-        let with = |at: usize, value| {
-            let mut whole = empty.clone()?;
-            match &mut whole {
-                Value::Array(items) => items[at] = value,
-                Value::Map(fields) => fields[at].1 = value,
-                _ => {}
-            }
-            again(whole)
-        };
-        match self {
-            ValueType::Either(types) => types.iter_mut().for_each(|it| it.find_omissions(again)),
-            ValueType::List(of) | ValueType::Set(of) => {
-                of.find_omissions(&|item| again(Value::Array(vec![item]))?.into_array().ok()?.pop())
-            }
-            ValueType::Map(keys, values) => {
-                keys.find_omissions(&|_| None);
-                let entry = |value| again(Value::Map(vec![(keys.empty()?, value)]))?.into_map().ok()?.pop();
-                values.find_omissions(&|value| Some(entry(value)?.1));
-            }
-            ValueType::Tuple(types) => (types.iter_mut().enumerate()).for_each(|(at, of)| {
-                of.find_omissions(&|item| with(at, item)?.into_array().ok()?.into_iter().nth(at))
-            }),
-            ValueType::Record(fields) => {
-                let written = empty.clone().and_then(again);
-                for (at, RecordField { name, of, presence }) in fields.iter_mut().enumerate() {
-                    let field = |record: Value| {
-                        Some(record.into_map().ok()?.into_iter().find(|it| it.0.as_text() == Some(name))?.1)
-                    };
-                    of.find_omissions(&|value| field(with(at, value)?));
-                    match written.clone().map(field) {
-                        None => *presence = Presence::Uncertain,
-                        Some(None) => *presence = Presence::OmittedIfEmpty,
-                        Some(Some(_)) => {}
-                    }
-                }
-            }
-            _ => {}
+    /// Describes the field of `T` with this path, even if it lies where [`ValueType::of`] says nothing. `None` if no probe
+    /// gets there.
+    pub(crate) fn of_field<T: DeserializeOwned>(path: &str) -> Option<ValueType> {
+        let (mut describer, mut names) = (Describer::of::<T>(), path.split('.').peekable());
+        while names.peek().is_some() && describer.path.len() < DEEPEST {
+            let turn = match describer.send().asked.take()?.0 {
+                Asked::Option | Asked::Newtype => Turn::Nth(0),
+                Asked::Map => names.next().map(|_| Turn::Nth(1))?,
+                Asked::Struct(_) | Asked::OpenStruct | Asked::Enum(_) => Turn::Name(names.next()?),
+                _ => return None,
+            };
+            describer.path.push(turn);
         }
+        Some(describer.describe().0)
     }
 }
 
-impl Describer {
+impl<'a> Describer<'a> {
+    fn of<T: DeserializeOwned>() -> Describer<'a> {
+        // Code of the user's may unwrap the probe's error.
+        let probe =
+            |probe: Probe| _ = catch_unwind(AssertUnwindSafe(|| probe.enter(std::marker::PhantomData::<T>)));
+        Describer { probe, path: Vec::new(), outer: Vec::new(), parts: 0 }
+    }
+
+    fn send(&self) -> Findings {
+        let findings = Findings::default();
+        (self.probe)(Probe { path: &self.path, of: "", findings: &findings, given: 0 });
+        findings
+    }
+
     /// The type at the end of the path, and the meaning of the last name on that. `None` for a variant with no data.
     fn describe_variant(&mut self) -> (Option<ValueType>, u64) {
-        let findings = Findings::default();
+        let findings = self.send();
         self.parts += 1;
-        (self.probe)(Probe { path: &self.path, of: "", findings: &findings, given: 0 });
         let described = match findings.asked.take() {
             Some((Asked::UnitVariant, ..)) => {
                 self.parts -= 1;
@@ -151,7 +135,7 @@ impl Describer {
         (described.unwrap_or_else(ValueType::unknown), meaning)
     }
 
-    fn down<T>(&mut self, turn: Turn, describe: fn(&mut Describer) -> T) -> T {
+    fn down<T>(&mut self, turn: Turn<'a>, describe: fn(&mut Self) -> T) -> T {
         self.path.push(turn);
         let described = describe(self);
         self.path.pop();
@@ -163,6 +147,7 @@ impl Describer {
         let (described, mut meanings) = match asked {
             Asked::Scalar(scalar) => return scalar,
             Asked::UnitVariant => return ValueType::Null,
+            Asked::OpenStruct => return ValueType::Any,
             Asked::Option => return ValueType::Either(vec![ValueType::Null, nth(0)]),
             Asked::Newtype => return nth(0),
             Asked::List if outermost(of).ends_with("Set") => return ValueType::Set(nth(0).into()),
@@ -200,11 +185,12 @@ impl Describer {
     }
 }
 
+fn time(digits: &[u8], has_zone: bool, in_utc: bool) -> ValueType {
+    ValueType::Time(TimeSpelling { digits: digits.into(), has_zone: Some(has_zone), in_utc })
+}
+
 /// Other libraries' types whose rules are known.
 fn known(name: &str) -> Option<ValueType> {
-    let time = |digits: &[u8], has_zone, in_utc| {
-        ValueType::Time(TimeSpelling { digits: digits.into(), has_zone: Some(has_zone), in_utc })
-    };
     Some(match name {
         "chrono::datetime::DateTime<chrono::offset::utc::Utc>" => time(&[0, 3, 6, 9], true, true),
         "chrono::datetime::DateTime<chrono::offset::fixed::FixedOffset>" => time(&[0, 3, 6, 9], true, false),
@@ -308,9 +294,24 @@ impl<'de> de::Deserializer<'de> for Probe<'_> {
         deserialize_i128: ValueType::Integer { min: None, max: None }, "i128";
         deserialize_f32: ValueType::F32, "f32";
         deserialize_f64: ValueType::Float, "f64";
-        deserialize_char deserialize_str deserialize_string: ValueType::Text, "alloc::string::String" "str";
+        deserialize_char: ValueType::Text, ;
         deserialize_bytes deserialize_byte_buf: ValueType::Bytes, ;
         deserialize_unit: ValueType::Null, "()";
+    }
+
+    /// A local time, or a wrapper, is told by what its visitor makes. A field with `with` hides its type.
+    fn deserialize_str<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
+        let is_plain = ["alloc::string::String", "str"].contains(&self.of);
+        let is_hidden = self.of == HIDDEN || self.of.contains("__DeserializeWith");
+        let described = known(type_name::<V::Value>()).unwrap_or_else(|| match is_hidden {
+            true => ValueType::Either(vec![ValueType::Text, time(&[0, 3, 6, 9], true, false)]),
+            false => ValueType::Text,
+        });
+        self.ask(Asked::Scalar(described), is_plain, stop)
+    }
+
+    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_str(visitor)
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(self, _: &str, _: V) -> Result<V::Value, Error> {
@@ -320,7 +321,7 @@ impl<'de> de::Deserializer<'de> for Probe<'_> {
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         let inner = inside(self.of, &["Option"]);
         self.ask(Asked::Option, inner.is_some(), || {
-            visitor.visit_some(self.onward().naming(inner.unwrap_or("?")))
+            visitor.visit_some(self.onward().naming(inner.unwrap_or(HIDDEN)))
         })
     }
 
@@ -355,6 +356,7 @@ impl<'de> de::Deserializer<'de> for Probe<'_> {
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         match is_standard(self.of, &["BTreeMap", "HashMap"]) {
             true => self.ask(Asked::Map, true, || visitor.visit_map(self)),
+            false if self.is_derived::<V>() => self.ask(Asked::OpenStruct, false, || visitor.visit_map(self)),
             false => self.deserialize_any(visitor),
         }
     }

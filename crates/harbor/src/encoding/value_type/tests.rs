@@ -151,6 +151,60 @@ fn a_part_that_has_code_of_its_own_can_only_stay_as_it_is() {
     }
 }
 
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Order<T> {
+    #[serde(default = "three", skip_serializing_if = "is_three")]
+    cranes: u32,
+    other: T,
+}
+
+fn three() -> u32 {
+    3
+}
+
+fn is_three(count: &u32) -> bool {
+    *count == 3
+}
+
+#[test]
+fn bug_3059_a_part_that_is_written_otherwise_than_it_is_read_can_only_stay_as_it_is() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Port {
+        #[serde(serialize_with = "in_capitals")]
+        code: String,
+        #[serde(skip_serializing, default)]
+        visits: u8,
+        name: String,
+    }
+    fn in_capitals<S: serde::Serializer>(code: &str, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&code.to_uppercase())
+    }
+    let old = Order { cranes: 2, other: Port { code: "NLRTM".into(), visits: 0, name: "Rotterdam".into() } };
+    let changed = |row| read(&row, Some(&old)).map(|row| (row.cranes, row.other.name));
+    assert_eq!(changed(json!({"other": {"code": "NLRTM", "name": "R"}})), Ok((3, "R".into())));
+    for row in [
+        json!({"cranes": 3, "other": {"code": "NLRTM", "name": ""}}),
+        json!({"cranes": 2, "other": {"code": "nlrtm", "name": ""}}),
+        json!({"cranes": 2, "other": {"code": "NLRTM", "visits": 1, "name": ""}}),
+    ] {
+        assert!(changed(row).unwrap_err().contains("can be changed only by a program"));
+    }
+}
+
+#[test]
+fn bug_4130_a_skipped_default_beside_a_part_with_code_of_its_own_is_not_stored() {
+    harbor_known_bugs::expect_failure(4130, "would drop the stored", || {
+        let old = Order { cranes: 2, other: 'x' };
+        _ = read(&json!({"cranes": 3, "other": "x"}), Some(&old));
+    });
+}
+
+#[test]
+fn bug_3058_a_wide_integer_is_taken_only_if_a_float_holds_it() {
+    assert!(json::parse(10_u128.pow(23).to_string().as_bytes()).unwrap_err().contains("would be rounded"));
+    assert_eq!(json::parse(2_u128.pow(80).to_string().as_bytes()), Ok(Value::Float(2_f64.powi(80))));
+}
+
 #[test]
 fn a_description_is_stored_whole() {
     let described = ValueType::of::<(u128, Container)>();

@@ -11,6 +11,7 @@
 mod later;
 mod load;
 mod mending;
+mod misorder;
 mod select;
 #[cfg(test)]
 mod tests;
@@ -34,9 +35,11 @@ use super::root::{Holding, Root};
 use super::schema::{Index, IndexState, Schema, StoredIndex};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
-use crate::encoding::value_type::TableTypes;
+use crate::encoding::fields::Sorting;
+use crate::encoding::value_type::{TableTypes, ValueType};
 use crate::error::{Error, Result};
 use harbor_core::client::Mode;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 /// What a program says of a table. A table that does not exist yet is made so. Otherwise what is stored counts.
@@ -47,6 +50,8 @@ pub(crate) struct Declared {
     /// Finds out its types, when they are first needed.
     pub describe: Option<fn() -> TableTypes>,
     pub types: OnceLock<TableTypes>,
+    /// By their paths, the types of indexed fields of which those say nothing.
+    pub hidden_fields: BTreeMap<String, ValueType>,
 }
 
 /// A table, opened for one transaction. After a change, its [root](RawTable::root) must be stored.
@@ -88,7 +93,7 @@ impl<'a> RawTable<'a> {
 
     /// Those that are not ready too.
     pub fn all_indexes(&self) -> Vec<Index> {
-        self.schema.kept().map(|it| it.index.clone()).collect()
+        self.schema.in_use().map(|it| it.index.clone()).collect()
     }
 
     pub fn keys_rise(&self) -> bool {
@@ -152,7 +157,8 @@ impl<'a> RawTable<'a> {
         self.tree.0.store(parts, TOP, Node::empty(0))
     }
 
-    fn set_schema(&mut self, schema: Schema) -> Result<()> {
+    fn set_schema(&mut self, mut schema: Schema) -> Result<()> {
+        schema.drop_replaced();
         let (root, stored) = (&mut self.tree.0.root, schema.to_stored());
         root.check_room(stored.len())?;
         root.set(root.content.clone());
@@ -162,9 +168,8 @@ impl<'a> RawTable<'a> {
 
     /// The index of this name, unless the handle declares it otherwise.
     fn index(&self, name: &str) -> Result<&StoredIndex> {
-        let declared = self.declared.indexes.iter().find(|index| index.name == name);
-        match (self.schema.named(name), declared) {
-            (Some(stored), Some(declared)) if !stored.index.acts_like(declared) => {
+        match (self.schema.named(name), self.declared.index(name)) {
+            (Some(stored), Some(declared)) if !stored.index.is_same_as(declared) => {
                 Err(self.refusal(format!(
                     "its index {name:?} is not as this program declares it. Give the new index another name"
                 )))
@@ -174,10 +179,25 @@ impl<'a> RawTable<'a> {
                 Err(self.refusal(format!("it does not have the index {name:?}. Call `build_indexes`")))
             }
             (None, None) => {
-                let names = Vec::from_iter(self.schema.kept().map(|stored| &stored.index.name));
+                let names = Vec::from_iter(self.schema.in_use().map(|stored| &stored.index.name));
                 Err(self.refusal(format!("it has no index {name:.200?}, only {names:?}")))
             }
         }
+    }
+
+    /// The same, if it has all the rows.
+    fn ready_index(&self, name: &str) -> Result<&StoredIndex> {
+        Some(self.index(name)?).filter(|stored| stored.state == IndexState::Ready).ok_or_else(|| {
+            self.refusal(format!(
+                "its index {name:?} is not built yet. If no load or build is under way, `build_indexes` finishes that"
+            ))
+        })
+    }
+
+    /// What a field may be stored as, by the handle's type. If it names none there, by the table's.
+    fn forms_at(&self, path: &str) -> Vec<&ValueType> {
+        let declared = self.declared.forms_at(path);
+        if Sorting::of(&declared) == Sorting::Unsaid { self.types().rows.forms_at(path) } else { declared }
     }
 
     fn row_part(&self, key: &[u8]) -> PartId {
@@ -200,9 +220,34 @@ impl Declared {
         self.types.get_or_init(|| self.describe.map(|describe| describe()).unwrap_or_default())
     }
 
+    /// Adds an index, whose fields sort as their types need. `probe` describes one by its path.
+    pub fn add_index(&mut self, mut index: Index, probe: fn(&str) -> Option<ValueType>) {
+        for field in index.fields.iter_mut().filter(|it| it.sorting == Sorting::Unsaid) {
+            if self.forms_at(&field.path).iter().any(|it| it.is_unknown()) {
+                self.hidden_fields.extend(probe(&field.path).map(|of| (field.path.clone(), of)));
+            }
+            field.sorting = Sorting::of(&self.forms_at(&field.path));
+        }
+        self.indexes.push(index);
+    }
+
+    fn index(&self, name: &str) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.name == name)
+    }
+
+    fn forms_at(&self, path: &str) -> Vec<&ValueType> {
+        self.hidden_fields.get(path).map_or_else(|| self.types().rows.forms_at(path), ValueType::forms)
+    }
+
     fn schema(&self, seed: (u64, u64)) -> Result<Schema, String> {
         let mut schema = Schema::new(seed, self.keys_rise);
-        self.indexes.iter().try_for_each(|index| schema.add(index, 0, IndexState::Ready)).map(|()| schema)
+        for index in &self.indexes {
+            if schema.named(&index.name).is_some() {
+                return Err(format!("it has two indexes that are named {:?}", index.name));
+            }
+            schema.add(index, 0, IndexState::Ready)?;
+        }
+        Ok(schema)
     }
 }
 

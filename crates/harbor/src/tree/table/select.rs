@@ -2,18 +2,23 @@
 
 use super::{RawTable, settle_entries};
 use crate::encoding::bytes::Bytes;
+use crate::encoding::fields::Sorting;
+use crate::encoding::moment::is_far_date;
 use crate::encoding::ordered::{ABOVE_TAGS, AnyKey, all_beginning_with};
 use crate::encoding::value_type::{Sought, ValueType};
 use crate::encoding::{json, typed};
 use crate::error::Result;
 use crate::tree::parts::{PartId, Parts, malformed};
 use crate::tree::range::Direction;
-use crate::tree::schema::{Index, IndexState, PREFIX_BYTES, StoredIndex, key_in};
+use crate::tree::schema::{Index, PREFIX_BYTES, StoredIndex, key_in, shown};
 use crate::tree::spans::Spans;
 use ciborium::Value;
 use harbor_core::client::Mode;
 use harbor_core::planted::Bug;
 use std::ops::Bound;
+
+/// Of the tree, with their values.
+type Entries = Vec<(Bytes, Bytes)>;
 
 /// Which rows are wanted. Its values are CBOR if it has an index, and otherwise stored keys.
 #[derive(Clone)]
@@ -52,30 +57,61 @@ impl Selection {
 impl RawTable<'_> {
     /// The first leaves that it is likely to read.
     pub fn foresee_selection(&self, selection: &Selection) -> Vec<(PartId, Mode)> {
-        self.spans(selection, false).map(|spans| spans.foresee(&self.tree.0)).unwrap_or_default()
+        self.spans(selection, false).map(|(_, spans)| spans.foresee(&self.tree.0)).unwrap_or_default()
     }
 
     /// The keys of the rows, in order. It reads no row.
     pub fn select(&self, parts: &mut dyn Parts, selection: &Selection) -> Result<Vec<Bytes>> {
-        let spans = self.spans(selection, parts.has_planted(Bug::SkipStripe))?;
-        settle_entries(parts)?;
-        let entries = if self.exists() { spans.read(&self.tree.0, parts)? } else { Vec::new() };
-        // An entry and its value lie in one leaf.
-        let key = |(entry, value): &(Bytes, Bytes)| key_in((entry, value)).map(|key| entry.share(key));
-        entries.iter().map(|entry| key(entry).ok_or_else(malformed)).collect()
+        self.selected_entries(parts, selection)?.1.iter().map(key_of).collect()
     }
 
-    fn spans(&self, selection: &Selection, skips_stripe: bool) -> Result<Spans> {
-        let index = selection.index.as_deref().map(|name| self.index(name)).transpose()?;
-        if let Some(stored) = index.filter(|stored| stored.state != IndexState::Ready) {
-            let name = &stored.index.name;
-            return Err(self.refusal(format!(
-                "its index {name:?} is not built yet. If no load is under way, `build_indexes` finishes that"
-            )));
+    /// The keys with their rows, in order. Each must be where its row belongs.
+    pub fn select_rows(&self, parts: &mut dyn Parts, selection: &Selection) -> Result<Vec<(Bytes, Bytes)>> {
+        let (index, entries) = self.selected_entries(parts, selection)?;
+        let keys = entries.iter().map(key_of).collect::<Result<Vec<_>>>()?;
+        let rows = self.get(parts, &keys, Mode::Read)?;
+        let checked = std::iter::zip(keys, rows).zip(&entries).map(|((key, row), (entry, _))| {
+            let belongs = |row: &Bytes| {
+                index.is_none_or(|it| self.schema.entry(it, &key, row).is_ok_and(|own| own.0 == **entry))
+            };
+            let row = row.filter(belongs).ok_or_else(|| {
+                let cure = index
+                    .map_or("Remove that key with `remove_all`", |_| "Drop that index, and build it again");
+                self.refusal(format!(
+                    "the query met an entry that the removed row {} has left behind. {cure}",
+                    shown(&key)
+                ))
+            })?;
+            Ok((key, row))
+        });
+        checked.collect()
+    }
+
+    /// Whether a row with this key would have one place in that index, whichever of the two it is.
+    pub fn sorts_alike(&self, index: &str, key: &[u8], rows: [&[u8]; 2]) -> bool {
+        let [one, other] = rows.map(|row| self.schema.entry(self.schema.named(index)?, key, row).ok());
+        one.is_some() && one == other
+    }
+
+    fn selected_entries(
+        &self,
+        parts: &mut dyn Parts,
+        selection: &Selection,
+    ) -> Result<(Option<&StoredIndex>, Entries)> {
+        let (index, spans) = self.spans(selection, parts.has_planted(Bug::SkipStripe))?;
+        settle_entries(parts)?;
+        let entries = if self.exists() { spans.read(&self.tree.0, parts)? } else { Vec::new() };
+        if let Some(stored) = index.filter(|_| self.exists()) {
+            self.check_order(parts, stored, selection, &entries)?;
         }
+        Ok((index, entries))
+    }
+
+    fn spans(&self, selection: &Selection, skips_stripe: bool) -> Result<(Option<&StoredIndex>, Spans)> {
+        let index = selection.index.as_deref().map(|name| self.ready_index(name)).transpose()?;
         let (start, end) = self.bounds(index, selection).map_err(|problem| self.refusal(problem))?;
         let prefixes = self.schema.prefixes(index).filter(|&[_, stripe]| !skips_stripe || stripe != 1);
-        Ok(Spans::new(prefixes, (&start, &end), selection.direction, selection.limit))
+        Ok((index, Spans::new(prefixes, (&start, &end), selection.direction, selection.limit)))
     }
 
     /// From the first, and below the second.
@@ -121,14 +157,25 @@ impl RawTable<'_> {
     }
 
     /// The sorting form of a query's value for a field. One of another type is refused, for it would silently match nothing.
-    fn sought_in_index(&self, index: &Index, at: usize, cbor: &[u8], how: Sought) -> Result<Vec<u8>, String> {
+    pub(super) fn sought_in_index(
+        &self,
+        index: &Index,
+        at: usize,
+        cbor: &[u8],
+        how: Sought,
+    ) -> Result<Vec<u8>, String> {
         let too_many = || format!("its index {:?} has only {} field(s)", index.name, index.fields.len());
         let (field, mut bytes) = (index.fields.get(at).ok_or_else(too_many)?, Vec::new());
         let is_none = !field.append(Some(cbor), &mut bytes)?;
-        let types = self.declared.types().rows.at(&field.path).or_else(|| self.types().rows.at(&field.path));
-        if let Some(types) = types.filter(|_| if is_none { !index.is_optional } else { !field.is_time }) {
-            let value =
-                sought(&types, &typed::read_cbor(cbor)?, how, &format!("its field `{}`", field.path))?;
+        let (types, value) = (self.forms_at(&field.path), typed::read_cbor::<Value>(cbor)?);
+        let says_nothing = types.iter().all(|it| **it == ValueType::Null);
+        let is_exact = match &value {
+            _ if is_none => index.is_optional,
+            Value::Text(text) if types.contains(&&ValueType::Date) => is_far_date(text.as_bytes()),
+            _ => false,
+        };
+        if !says_nothing && !is_exact && (is_none || field.sorting != Sorting::Time) {
+            let value = sought(&types, &value, how, &format!("its field `{}`", field.path))?;
             bytes.clear();
             field.append(Some(&typed::to_cbor(&value)?), &mut bytes)?;
         }
@@ -137,12 +184,17 @@ impl RawTable<'_> {
 
     /// The same for a key.
     fn sought_key(&self, stored: &[u8], how: Sought) -> Result<Vec<u8>, String> {
-        let declared = Some(&self.declared.types().keys).filter(|it| it.alternatives() != [&ValueType::Any]);
+        let declared = Some(&self.declared.types().keys).filter(|it| **it != ValueType::Any);
         let (keys, no_key) = (declared.unwrap_or_else(|| &self.types().keys), "that is not a key");
         let key =
             sought(&[keys], &AnyKey::parse(stored).ok_or(no_key)?.into_value(), how, "each of its keys")?;
         Ok(AnyKey::from_value(key).and_then(|key| key.to_stored()).ok_or(no_key)?)
     }
+}
+
+/// An entry and its value lie in one leaf.
+fn key_of((entry, value): &(Bytes, Bytes)) -> Result<Bytes> {
+    key_in((entry, value)).map(|key| entry.share(key)).ok_or_else(malformed)
 }
 
 fn sought(types: &[&ValueType], value: &Value, how: Sought, what: &str) -> Result<Value, String> {

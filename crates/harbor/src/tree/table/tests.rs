@@ -360,12 +360,90 @@ fn rows_that_share_a_value_keep_a_unique_index_from_being_built() {
     let second = page(&mut world, &first);
     let error = world.run(0, |table, parts| table.fill(parts, &second)).unwrap_err();
     assert!(error.to_string().contains("the rows 1 and 2"), "{error}");
+    world.declared.indexes.clear();
     // The second takes no entry with it, and both together take the first's.
     for gone in [&[2][..], &[1, 2]] {
         let mut world = world.clone();
         world.write(0, &stored(gone.iter().map(|&key| (key, None)))).unwrap();
         assert_eq!(world.write(0, &stored([(4, Some(row(1)))])).is_ok(), gone.len() == 2);
     }
+}
+
+#[test]
+fn bug_3053_a_unique_index_that_is_not_ready_takes_no_row_from_its_declarer() {
+    let mut world = World::filled(10);
+    world.declared.indexes.push(Index::new("seal", ["seal"]).unique());
+    world.run(0, |table, parts| table.begin_backfill(parts)).unwrap().unwrap();
+    let refusal = world.write(0, &stored([(1, Some(row(2)))])).err().unwrap();
+    assert!(refusal.to_string().contains("is not built yet"), "{refusal}");
+    assert_eq!(world.write(0, &stored([(2, None)])).unwrap().removed, 1);
+}
+
+#[test]
+fn an_index_is_built_again_beside_itself_while_others_write() {
+    for seed in 0..40 {
+        let (mut rng, mut model) = (Rng::with_seed(seed), Model::new());
+        let mut world = World::with_indexes([Index::new("owner", ["owner"])]);
+        let mut write = |world: &mut World, model: &mut Model, rows| {
+            for _ in 0..rows {
+                let (key, hour) = (rng.u32(..200), rng.i64(..).rem_euclid(10));
+                let owner = format!("2030-01-31T12:00:00+0{}:00", 9 - hour);
+                let row = (rng.u8(..4) > 0).then(|| Row { owner, at: hour, ..row(key) });
+                world.write(1, &stored([(key, row.clone())])).unwrap();
+                model.remove(&key);
+                model.extend(row.map(|row| (key, row)));
+            }
+        };
+        write(&mut world, &mut model, 100);
+        world.declared.indexes = vec![Index::new("owner", ["owner"]).time("owner")];
+        let all = Selection::of(Some("owner".into()));
+        let mut page = world.run(0, |table, parts| table.begin_backfill(parts)).unwrap().unwrap();
+        while !page.is_at_end() {
+            assert!(world.select(0, &all).unwrap_err().to_string().contains("as text"));
+            page = world.run(0, |table, parts| table.next_page(parts, &page, 9)).unwrap().unwrap();
+            write(&mut world, &mut model, 5);
+            assert!(world.run(0, |table, parts| table.fill(parts, &page)).unwrap());
+        }
+        if seed % 4 == 0 {
+            world.run(0, |table, parts| table.clear(parts)).unwrap();
+            model.clear();
+        }
+        world.run(0, |table, _| table.end_backfill(&page, true)).unwrap();
+        write(&mut world, &mut model, 20);
+        while world.run(0, |table, parts| table.purge(parts, 30)).unwrap() {}
+        assert_eq!(world.run(0, |table, _| Ok(table.schema.indexes.len())).unwrap(), 1);
+        world.must_hold(&model);
+        let sorted = BTreeSet::from_iter(model.iter().map(|(&key, row)| (row.at, stored_key(key))));
+        assert!(world.select(0, &all).unwrap().iter().map(|it| &it[..]).eq(sorted.iter().map(|it| &it.1)));
+    }
+}
+
+#[test]
+fn entries_that_removed_rows_have_left_behind_give_no_wrong_row_and_can_be_taken_out() {
+    let mut world = World::filled(100);
+    for key in [2, 4] {
+        world.run(0, |table, parts| parts.set_part(table.row_part(&stored_key(key)), None)).unwrap();
+    }
+    world.write(0, &stored([(4, Some(row(5)))])).unwrap();
+    let rows = |world: &mut World, index: Option<&str>, from| {
+        let from = Bound::Included(if index.is_some() { to_cbor(&from).unwrap() } else { stored_key(from) });
+        let selection = Selection { from, ..Selection::of(index.map(String::from)) };
+        let rows = world.run(0, |table, parts| table.select_rows(parts, &selection));
+        rows.map(|rows| rows.len()).map_err(|error| error.to_string())
+    };
+    assert!(rows(&mut world, None, 0).unwrap_err().contains("row 2 has left behind. Remove that key"));
+    assert!(rows(&mut world, Some("at"), 3).unwrap_err().contains("row 4 has left behind. Drop that index"));
+    assert_eq!(world.write(0, &stored([(2, None), (3, None)])).unwrap().removed, 0);
+    for index in ["at", "owner"] {
+        world.run(0, |table, _| table.drop_index(index)).unwrap();
+    }
+    while let Some(begun) = world.run(0, |table, parts| table.begin_backfill(parts)).unwrap() {
+        let page = world.run(0, |table, parts| table.next_page(parts, &begun, 1000)).unwrap().unwrap();
+        world.run(0, |table, parts| table.fill(parts, &page).and(table.end_backfill(&page, true))).unwrap();
+    }
+    assert_eq!([rows(&mut world, None, 0), rows(&mut world, Some("at"), 0)], [Ok(99), Ok(99)]);
+    let others = (0..100).map(|n| (2 * n, row(2 * n))).filter(|(key, _)| *key != 2);
+    world.must_hold(&others.chain([(4, row(5))]).collect());
 }
 
 /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.
@@ -445,7 +523,7 @@ fn load_among_others(seed: u64, planted: Option<Bug>) -> bool {
     while let Some(begun) = world.run(0, |table, parts| table.begin_backfill(parts)).unwrap() {
         let page = world.run(0, |table, parts| table.next_page(parts, &begun, usize::MAX)).unwrap().unwrap();
         world
-            .run(0, |table, parts| table.fill(parts, &page).and_then(|()| table.end_backfill(&page, true)))
+            .run(0, |table, parts| table.fill(parts, &page).and_then(|_| table.end_backfill(&page, true)))
             .unwrap();
     }
     assert_eq!(world.run(0, |table, _| Ok(table.indexes().len())).unwrap(), 3);

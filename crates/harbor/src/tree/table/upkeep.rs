@@ -2,14 +2,15 @@
 //!
 //! A new index is first listed as building. Every later writer keeps it, so a [`Backfill`] need only visit the rows that
 //! were there before. It may list their keys in one transaction, and add their entries in another. A dropped index is
-//! first marked so, and then its entries are purged.
+//! first marked so, and then its entries are purged. One that needs other entries is built again beside itself, and is in
+//! use until that is done.
 
 use super::write::Edits;
 use super::{RawTable, settle_entries};
 use crate::error::Result;
 use crate::tree::parts::Parts;
 use crate::tree::range::Direction;
-use crate::tree::schema::{BY_KEY, IndexState, PREFIX_BYTES, Schema, StoredIndex};
+use crate::tree::schema::{BY_KEY, Index, IndexState, PREFIX_BYTES, Schema, StoredIndex};
 use crate::tree::spans::Spans;
 use harbor_core::client::Mode;
 
@@ -45,14 +46,7 @@ impl RawTable<'_> {
         self.take_declared_types()?;
         self.interrupt_load()?;
         for index in &self.declared.indexes {
-            if self.schema.named(&index.name).is_none() {
-                let mut schema = Schema::clone(&self.schema);
-                schema
-                    .add(index, parts.draw(), IndexState::Building)
-                    .map_err(|problem| self.refusal(problem))?;
-                self.set_schema(schema)?;
-            }
-            let stored = self.index(&index.name)?;
+            let stored = &self.list(parts, index)?.clone();
             if stored.state == IndexState::Building {
                 return Ok(Some(self.backfill_of(stored)));
             }
@@ -81,9 +75,10 @@ impl RawTable<'_> {
         Ok(Some(Backfill { index: backfill.index, is_last_page: page.len() < rows, page }))
     }
 
-    /// Adds the entries of the rows on its page, as they are now.
-    pub fn fill(&mut self, parts: &mut dyn Parts, backfill: &Backfill) -> Result<()> {
-        let Some(index) = self.in_state(backfill.index, IndexState::Building) else { return Ok(()) };
+    /// Adds the entries of the rows on its page, as they are now. Returns false, with nothing done, if the table under this
+    /// key is not building that index. It may be again later, if the table was only renamed.
+    pub fn fill(&mut self, parts: &mut dyn Parts, backfill: &Backfill) -> Result<bool> {
+        let Some(index) = self.in_state(backfill.index, IndexState::Building) else { return Ok(false) };
         let keys =
             Vec::from_iter(backfill.page.iter().map(|entry| entry.get(PREFIX_BYTES..).unwrap_or_default()));
         let mut edits = Edits::default();
@@ -92,7 +87,7 @@ impl RawTable<'_> {
             edits
                 .add(index, self.schema.entry(index, key, &row).map_err(|problem| self.refusal(problem))?)?;
         }
-        self.apply(parts, edits, Mode::Read)
+        self.apply(parts, edits, Mode::Read).map(|()| true)
     }
 
     /// Once its last page is filled, the index is ready. If it cannot be built, it is dropped.
@@ -107,10 +102,9 @@ impl RawTable<'_> {
     }
 
     pub fn drop_index(&mut self, name: &str) -> Result<()> {
-        match self.schema.named(name).filter(|_| self.exists()) {
-            Some(stored) => self.set_state(stored.number, IndexState::Dropped),
-            None => Ok(()),
-        }
+        let exists = self.exists();
+        let is_it = |it: &StoredIndex| exists && it.index.name == name && it.state != IndexState::Dropped;
+        self.change_indexes(is_it, |it| it.state = IndexState::Dropped)
     }
 
     /// Removes at most so many entries of a dropped index, and with the last of them the index. Returns whether there was one.
@@ -130,6 +124,36 @@ impl RawTable<'_> {
 
     pub(super) fn has_rows(&self, parts: &mut dyn Parts) -> Result<bool> {
         Ok(!self.entries(parts, (&[BY_KEY], &[BY_KEY + 1]), 1)?.is_empty())
+    }
+
+    /// The stored index that has, or is getting, the entries that this declared one needs. It adds one if there is none.
+    fn list(&mut self, parts: &mut dyn Parts, declared: &Index) -> Result<&StoredIndex> {
+        if self.schema.named(&declared.name).is_some() {
+            self.index(&declared.name)?;
+        }
+        let serves = |it: &StoredIndex| {
+            it.state != IndexState::Dropped
+                && it.index.name == declared.name
+                && it.index.has_entries_for(declared)
+        };
+        let mut schema = Schema::clone(&self.schema);
+        if let Some(stored) = schema.indexes.iter_mut().find(|it| serves(it)) {
+            stored.index = stored.index.updated(declared);
+        } else {
+            // What a handle does not say of a field stays as it is.
+            let mut index = declared.clone();
+            let olds = schema.named(&declared.name).into_iter().flat_map(|it| &it.index.fields);
+            for (new, old) in index.fields.iter_mut().zip(olds).filter(|(new, _)| !new.sorting.knows_times())
+            {
+                new.sorting = old.sorting;
+            }
+            let added = schema.add(&index.updated(declared), parts.draw(), IndexState::Building);
+            added.map_err(|problem| self.refusal(problem))?;
+        }
+        if schema.indexes != self.schema.indexes {
+            self.set_schema(schema)?;
+        }
+        Ok(self.schema.indexes.iter().find(|it| serves(it)).expect("it was found or added"))
     }
 
     /// The first entries within these bounds, stripe after stripe.

@@ -74,11 +74,12 @@ impl RawTable<'_> {
         inner: Mode,
         puts_off: bool,
     ) -> Result<RowsWritten> {
-        // The program counts on these to refuse duplicates.
-        for index in self.declared.indexes.iter().filter(|index| index.is_unique) {
-            self.index(&index.name)?;
+        // The program counts on these to refuse duplicates, which no removal makes.
+        let stores_rows = rows.values().any(Option::is_some);
+        for index in self.declared.indexes.iter().filter(|index| index.is_unique && stores_rows) {
+            self.ready_index(&index.name)?;
         }
-        let mut edits = Edits::default();
+        let mut edits = Edits { gone: self.left_behind(parts, rows, olds)?, ..Edits::default() };
         let mut written = RowsWritten { put_off: puts_off.then(Vec::new), ..RowsWritten::default() };
         let changed = std::iter::zip(rows, olds).filter(|((_, new), old)| new.as_deref() != old.as_deref());
         for ((key, new), old) in changed.clone() {
@@ -137,6 +138,24 @@ impl RawTable<'_> {
             parts.set_part(self.row_part(key), (leaf.len() > 0).then_some(leaf.bytes))?;
         }
         Ok(written)
+    }
+
+    /// The entries in the order by key of the rows that are to be removed, and are gone already. Format 31 could leave such.
+    fn left_behind(
+        &self,
+        parts: &mut dyn Parts,
+        rows: &Changes,
+        olds: &[Option<Bytes>],
+    ) -> Result<Vec<IndexEntry>> {
+        let missing = std::iter::zip(rows, olds).filter(|((_, new), old)| new.is_none() && old.is_none());
+        let entries = Vec::from_iter(missing.map(|((key, _), _)| self.schema.entry_by_key(key)));
+        if entries.is_empty() || !self.exists() {
+            return Ok(Vec::new());
+        }
+        settle_entries(parts)?;
+        let found =
+            self.tree.get_all(parts, &Vec::from_iter(entries.iter().map(|it| it.0.clone())), Mode::Read)?;
+        Ok(std::iter::zip(entries, found).filter_map(|(entry, found)| found.map(|_| entry)).collect())
     }
 
     /// It fails before it writes, if another row has a value of a unique index.
