@@ -272,6 +272,8 @@ fn bug_3022_a_store_of_all_members_that_is_put_back_by_one_write_is_refused_unti
         cut_all_power(&mut story);
         let right = story.save_store(hub);
         story.rewind_store(hub, old);
+        let salvaged = story.salvage(&story.save_disks(&story.nodes()), Vec::new()).unwrap();
+        assert!(!salvaged.findings.is_complete() && salvaged.objects.len() == 1, "{:?}", salvaged.findings);
         start_all(&mut story);
         assert!(!story.happens_within(ms(5000), |story| story.is_serving(hub)), "it serves an old value");
         assert!(matches!(story.node(hub).unwrap().status().views.trouble, Some(Trouble::Gap { .. })));

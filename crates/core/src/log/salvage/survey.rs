@@ -77,7 +77,8 @@ impl<'a> Survey<'a> {
         marked.sort();
         let proven =
             marked.into_iter().nth_back(if marks_only_what_all_hold(members) { 0 } else { members / 2 });
-        self.progress.durable = self.progress.durable.max(proven.unwrap_or_default());
+        let noted = (marks.durable.view == point.history.tag().view).then_some(marks.durable.epoch);
+        self.progress.durable = self.progress.durable.max(proven.max(noted).unwrap_or_default());
         !marks.are_lost()
     }
 
