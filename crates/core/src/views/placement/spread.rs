@@ -5,7 +5,7 @@
 //! another rack and site, unless one has most of them. The ring ignores who is down, so a failure moves no other table.
 //!
 //! Invariants: a shard that has a table left gets a home that has one. And no node is given a standby's table beyond its
-//! [`Room`]. So a shard reaches its places in three views at most, or in a few more if the memory limit is near.
+//! [`TableRoom`]. So a shard reaches its places in three views at most, or in a few more if the memory limit is near.
 
 use super::{Assigner, Duty, PlacementInput};
 use crate::types::NodeId;
@@ -67,12 +67,12 @@ fn places(ring: &[NodeId], shards: usize) -> Vec<Shard> {
 type Pair = [Option<NodeId>; 2];
 
 /// Who could stand by for a shard, given its number and its home.
-type Candidate<'a> = dyn Fn(usize, Option<NodeId>, &Tables) -> Option<NodeId> + 'a;
+type StandbyChoice<'a> = dyn Fn(usize, Option<NodeId>, &Tables) -> Option<NodeId> + 'a;
 /// How many each node has.
 type Tables = BTreeMap<NodeId, usize>;
 
 /// How many tables a node may have, once it has been given a standby's.
-struct Room {
+struct TableRoom {
     /// If that one is in its place. The ring's fullest has no more.
     in_place: usize,
     /// One that is not must leave room for new data, or a failure would have writes refused.
@@ -81,14 +81,14 @@ struct Room {
     taken: usize,
 }
 
-impl Room {
-    fn new(DataSize { bytes, memory_limit, .. }: DataSize, shards: usize, ring: usize) -> Room {
+impl TableRoom {
+    fn new(DataSize { bytes, memory_limit, .. }: DataSize, shards: usize, ring: usize) -> TableRoom {
         let fitting = |eighths: u64| {
             let tables =
                 memory_limit.and_then(|limit| (limit / 8 * eighths).checked_div(bytes / shards as u64));
             tables.map_or(usize::MAX, |tables| tables as usize)
         };
-        Room { in_place: most_tables(shards, ring).max(fitting(6)), kept: fitting(6), taken: fitting(5) }
+        TableRoom { in_place: most_tables(shards, ring).max(fitting(6)), kept: fitting(6), taken: fitting(5) }
     }
 }
 
@@ -106,7 +106,7 @@ impl Assigner<'_> {
     /// The shards that follow on `last`, and whether any has yet to move to its place.
     pub(super) fn spread(&mut self, count: usize, last: Option<&[Shard]>) -> (Vec<Shard>, bool) {
         let ring = ring(self.table);
-        let (places, room) = (places(&ring, count), Room::new(self.table.data, count, ring.len()));
+        let (places, room) = (places(&ring, count), TableRoom::new(self.table.data, count, ring.len()));
         let warm = (0..count).map(|shard| last.map_or([None; 2], |last| self.survivors(&last[shard])));
         let pairs = self.step(&places, &room, &Vec::from_iter(warm), self.table.rebalance);
         let gains_a_place = |((now, next), place): ((&Pair, Pair), &Shard)| {
@@ -130,7 +130,7 @@ impl Assigner<'_> {
     ///
     /// The standby's place is filled first: the members on that side of the ring then drop old tables as they take new
     /// ones, and so do those on the other side one view later.
-    fn step(&self, places: &[Shard], room: &Room, warm: &[Pair], moves: bool) -> Vec<Pair> {
+    fn step(&self, places: &[Shard], room: &TableRoom, warm: &[Pair], moves: bool) -> Vec<Pair> {
         let places_of = |shard: usize| {
             pair(&places[shard]).into_iter().flatten().filter(|node| self.players.contains_key(node))
         };
@@ -147,7 +147,7 @@ impl Assigner<'_> {
 
         // Homes cannot be refused. Standbys share what room is left, the more lasting first.
         let mut tables = tables_by_node(pairs.iter().map(|pair| pair[0]));
-        let mut offer = |most: usize, candidate: &Candidate| {
+        let mut offer = |most: usize, candidate: &StandbyChoice| {
             for (shard, [home, standby]) in pairs.iter_mut().enumerate().filter(|(_, pair)| pair[1].is_none())
             {
                 *standby =
