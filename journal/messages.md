@@ -30,7 +30,7 @@ The main job pays one comparison for each record at the member, and each home lo
 **`SUBSCRIBE` waits for the present position.** Without that, a message that was acknowledged before the subscription could still arrive, which never happens in Redis.
 
 **`PUBSUB` counts all nodes.** We had meant to count one node's, as Redis Cluster does. But Socket.IO asks `NUMSUB` how many servers must answer it, so with its ends on two nodes it would return too few answers, and no error.
-A key for each channel would make every subscription a write, and need leases. So the question and the answers are messages, and one key lists the nodes that relay. `PUBLISH` still replies with its own node's count: it would otherwise take two more commits.
+A key for each channel would make every subscription a write, and need leases. So one key lists the nodes that relay, and those are [asked by letter](redis-bounds.md#the-census). `PUBLISH` still replies with its own node's count: it would otherwise take two more commits.
 
 ## What it costs
 [A message takes as long as a commit](../docs/features.md), since it is one. That is 20 times Redis's delay for one subscriber, and under three times for a hundred. Sending before the sync would match Redis, and announce commits that are then lost.

@@ -17,4 +17,4 @@ A client that gives up on such a load, which nothing holds up, sends the same by
 
 **A mistake in the fix.** Under TLS, the records' overhead counts as input that had already come. So a sender's short last request was overlooked by the next transaction, which then took its close for giving up. An earlier tester's script showed that once in 42 cases. The first verdict on a close now stands, and `a_closing_alert_is_not_taken_for_a_further_request` has such a record.
 
-**Cost.** Such a request may still be overlooked if it and the close both come between two transactions.
+**What was left.** Such a request could still be overlooked if it and the close both came between two transactions. The fix of [2110](2110-java-close-passes-for-a-request.md) dates each request as it is decrypted, and has mended that: see `bug_2022_a_short_request_between_two_transactions_is_not_taken_for_a_close` in `crates/redis/tests/redis/abandoned_tls.rs`.

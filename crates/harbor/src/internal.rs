@@ -29,10 +29,11 @@ pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 pub use crate::net::Fault;
 pub use crate::net::Strangers;
 pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams, free_disk_bytes};
-pub use crate::runtime::{Duties, Pulse};
+pub use crate::runtime::{Duties, Pulse, WatchedPrefixes};
 pub use crate::users::{Login, Roster};
 pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
+pub use harbor_core::feed::Prefixes;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
 pub use harbor_core::planted;
 pub use harbor_core::quorum::witnesses;
@@ -261,6 +262,27 @@ impl<'a> Internal<'a> {
     /// Whether it has begun to stop, or has stopped.
     pub fn is_stopping(self) -> bool {
         self.0.runtime().inbox.is_draining()
+    }
+
+    /// For how long a node that has lost its majority holds its transactions.
+    pub fn give_up_after(self) -> std::time::Duration {
+        self.0.runtime().timing.give_up_after
+    }
+
+    pub fn watched_prefixes(self) -> WatchedPrefixes {
+        self.0.runtime().driver.lock().watchers.prefixes.clone()
+    }
+
+    /// The letters that come to this member from now on, with their senders. The reader is woken under the node's lock.
+    pub fn letters(self) -> impl futures_core::Stream<Item = (crate::NodeId, harbor_core::Value)> + use<> {
+        self.0.runtime().driver.lock().watchers.add_letterbox()
+    }
+
+    /// To the Redis port of a member. It costs no write, and may be lost.
+    pub fn send_letter(self, to: crate::NodeId, body: &[u8]) {
+        self.0.runtime().with_driver(|driver, now| {
+            driver.node_mut().as_member_mut().map(|node| node.send_letter(now, to, body.into()))
+        });
     }
 
     /// How many keys database 0 has in one consistent state.

@@ -53,6 +53,12 @@ pub const HALF_RUN_PATIENCE: Patience =
     Patience { pause: Duration::from_secs(1), in_all: Duration::from_secs(10) };
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
+/// A blocked command may have so many keys at its hub, whatever the others do...
+pub const OWN_WAITING_KEYS: usize = 8;
+/// ...and all of a node's together beyond that, and as many again for read-only users. The rest look again and again...
+pub const WAITING_KEYS: usize = 64_000;
+/// ...at this pace. It is also the pace at which read-only users' are woken in vain.
+pub const WAITING_KEYS_A_SECOND: usize = 20_000;
 /// What one connection's subscriptions may take.
 pub const SUBSCRIPTION_BYTES: usize = 32 * MIB;
 /// A subscriber is closed once so many bytes of messages wait behind its unsent replies.

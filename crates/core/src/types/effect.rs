@@ -21,6 +21,8 @@ pub enum Effect {
     Client(Call),
     /// The answer to [`Node::scan`](crate::Node::scan).
     Page(ScanId, Result<Page, ScanFailure>),
+    /// What that member's driver has [sent](crate::Node::send_letter) to this one.
+    Letter(NodeId, crate::types::Value),
     /// Memory that would take long to free. Drop it on another thread.
     Discard(Box<dyn std::any::Any + Send>),
     /// The node cannot safely go on. Stop it, and tell the operator why.

@@ -188,7 +188,7 @@ impl Feed {
         !self.policy.prefixes.is_empty() || self.policy.has_patches()
     }
 
-    pub(crate) fn prefixes(&self) -> Prefixes {
+    pub fn prefixes(&self) -> Prefixes {
         Prefixes::new(self.policy.prefixes.iter().cloned())
     }
 
@@ -265,7 +265,7 @@ impl Prefixes {
         self.0.iter().any(|prefix| name.starts_with(prefix))
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 

@@ -5,6 +5,7 @@ use super::cursor::{FeedCursor, wait};
 use crate::api::Harbor;
 use crate::body::{Tx, nesting};
 use crate::collections::Item;
+use crate::encoding::database::REDIS_RESERVED;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
 use crate::encoding::typed::{self, Storable};
@@ -35,12 +36,36 @@ pub struct Message {
 #[must_use = "nothing happens until it is asked for a message"]
 pub struct Subscriber {
     cursor: FeedCursor,
-    /// `None` for all that have the topic's prefix.
-    channels: Option<BTreeSet<Vec<u8>>>,
+    channels: Heard,
     /// What is left of the last commit.
     at_hand: VecDeque<Message>,
     /// After a gap: the present, from which it is to go on.
     present: Option<Pin<Box<dyn Future<Output = Result<Position>> + Send + Sync>>>,
+}
+
+/// Which channels a subscriber hears, of those that have its topic's prefix.
+enum Heard {
+    All,
+    /// All but the Redis port's own.
+    Unreserved,
+    Named(BTreeSet<Vec<u8>>),
+}
+
+impl Heard {
+    fn has(&self, channel: &[u8]) -> bool {
+        match self {
+            Heard::All => true,
+            Heard::Unreserved => check_name(channel).is_ok(),
+            Heard::Named(channels) => channels.contains(channel),
+        }
+    }
+}
+
+fn check_name(channel: &[u8]) -> Result<&[u8]> {
+    match channel.starts_with(REDIS_RESERVED) {
+        true => Err(Error::Config(r"channels that begin with \xffharbor: are reserved".into())),
+        false => Ok(channel),
+    }
 }
 
 impl Tx {
@@ -52,12 +77,18 @@ impl Tx {
     pub fn publish<T: Storable>(&mut self, channel: impl AsRef<[u8]>, value: &T) -> Result<()> {
         let (kind, bytes) =
             typed::encode(value).map_err(|problem| Key::plain(&channel).encoding_error(problem))?;
-        self.publish_item(channel.as_ref(), kind, &bytes)
+        self.publish_item(check_name(channel.as_ref())?, kind, &bytes)
     }
 
     /// The same for any bytes.
     pub fn publish_raw(&mut self, channel: impl AsRef<[u8]>, bytes: impl AsRef<[u8]>) -> Result<()> {
-        self.publish_item(channel.as_ref(), Kind::String, bytes.as_ref())
+        self.publish_to_any(check_name(channel.as_ref())?, bytes.as_ref())
+    }
+
+    /// For a layer that has reserved channels.
+    #[doc(hidden)]
+    pub fn publish_to_any(&mut self, channel: &[u8], bytes: &[u8]) -> Result<()> {
+        self.publish_item(channel, Kind::String, bytes)
     }
 
     fn publish_item(&mut self, channel: &[u8], kind: Kind, bytes: &[u8]) -> Result<()> {
@@ -97,13 +128,14 @@ impl Harbor {
         channels: impl IntoIterator<Item = C>,
     ) -> Result<Subscriber> {
         let channels = BTreeSet::from_iter(channels.into_iter().map(|channel| channel.as_ref().to_vec()));
+        channels.iter().try_for_each(|channel| check_name(channel).map(drop))?;
         let (first, last) = channels
             .first()
             .zip(channels.last())
             .ok_or_else(|| Error::Config("name a channel to subscribe to".into()))?;
         let prefix = &first[..std::iter::zip(first, last).take_while(|(a, b)| a == b).count()];
         let all = self.subscribe_by_prefix_async(prefix).await?;
-        Ok(Subscriber { channels: Some(channels), ..all })
+        Ok(Subscriber { channels: Heard::Named(channels), ..all })
     }
 
     /// As [`Harbor::subscribe`], to all channels that begin with `prefix`.
@@ -114,7 +146,8 @@ impl Harbor {
 
     /// The same, for any executor.
     pub async fn subscribe_by_prefix_async(&self, prefix: impl AsRef<[u8]>) -> Result<Subscriber> {
-        Ok(Subscriber::after(self, prefix.as_ref(), self.feed_position_async().await?))
+        let all = Subscriber::after(self, prefix.as_ref(), self.feed_position_async().await?);
+        Ok(Subscriber { channels: Heard::Unreserved, ..all })
     }
 }
 
@@ -123,7 +156,7 @@ impl Subscriber {
     #[doc(hidden)]
     pub fn after(harbor: &Harbor, prefix: &[u8], position: Position) -> Subscriber {
         let cursor = FeedCursor::new(harbor, FeedTopic::Channels(prefix.into()), position);
-        Subscriber { cursor, channels: None, at_hand: VecDeque::new(), present: None }
+        Subscriber { cursor, channels: Heard::All, at_hand: VecDeque::new(), present: None }
     }
 
     /// While it waits: it has given every message before this.
@@ -148,8 +181,7 @@ impl Subscriber {
             let commit = self.cursor.front()?;
             self.at_hand.extend(Notes::read(&commit.notes).filter_map(|(subject, body)| {
                 let NoteSubject::Channel(channel) = subject else { return None };
-                let (kind, bytes) = Item::parse(body)
-                    .filter(|_| self.channels.as_ref().is_none_or(|it| it.contains(channel)))?;
+                let (kind, bytes) = Item::parse(body).filter(|_| self.channels.has(channel))?;
                 Some(Message {
                     channel: channel.into(),
                     value: Item { kind, bytes: bytes.into() },

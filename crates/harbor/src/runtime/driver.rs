@@ -317,6 +317,7 @@ impl Driver {
                 }
                 Effect::Client(call) => self.handle_call(now, call),
                 Effect::Page(id, page) => self.scans.answer(id, page, &mut self.workers),
+                Effect::Letter(from, body) => self.watchers.deliver(from, body),
                 Effect::Discard(garbage) => resources.chore_thread.run(|| drop(garbage)),
                 Effect::Stop(halt) => self.stop(Err(describe_halt(&halt))),
             }

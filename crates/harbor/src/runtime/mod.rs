@@ -47,5 +47,5 @@ pub use pulse::Pulse;
 pub(crate) use shared::Runtime;
 pub(crate) use submission::{Outcome, Submission};
 pub(crate) use threads::start;
-pub use watchers::Duties;
+pub use watchers::{Duties, WatchedPrefixes};
 pub use workers::MAX_KEPT_THREADS;

@@ -1,9 +1,15 @@
-//! Callbacks that follow the node's view, and its duties in that.
+//! Who follows the node's view, its duties in that, and the letters that it gets.
 
 use super::workers::WorkerPool;
+use crate::os::Mutex;
+use futures_channel::mpsc;
+use harbor_core::feed::Prefixes;
 use harbor_core::views::View;
-use harbor_core::{Party, ViewId};
+use harbor_core::{NodeId, Party, Value, ViewId};
 use std::sync::Arc;
+
+/// Any more are lost.
+const WAITING_LETTERS: usize = 256;
 
 /// What a node does beside the roles that its view names.
 #[derive(Clone, Copy)]
@@ -19,6 +25,18 @@ type ViewWatcher = Arc<dyn Fn(&View, Duties) + Send + Sync>;
 pub(crate) struct Watchers {
     all: Vec<ViewWatcher>,
     kept_in: Option<ViewId>,
+    letterboxes: Vec<mpsc::Sender<(NodeId, Value)>>,
+    pub prefixes: WatchedPrefixes,
+}
+
+/// Those of the feed in the node's latest view, for bodies, which must not take the node's lock.
+#[derive(Clone, Default)]
+pub struct WatchedPrefixes(Arc<Mutex<Arc<Prefixes>>>);
+
+impl WatchedPrefixes {
+    pub fn now(&self) -> Arc<Prefixes> {
+        self.0.lock().clone()
+    }
 }
 
 impl Watchers {
@@ -28,7 +46,19 @@ impl Watchers {
     }
 
     pub(super) fn view_changed(&self, node: &Party, workers: &mut WorkerPool) {
+        node.view().inspect(|view| *self.prefixes.0.lock() = view.feed.prefixes().into());
         self.all.iter().for_each(|watcher| self.tell(watcher, node, workers));
+    }
+
+    pub fn add_letterbox(&mut self) -> mpsc::Receiver<(NodeId, Value)> {
+        let (letterbox, letters) = mpsc::channel(WAITING_LETTERS);
+        self.letterboxes.push(letterbox);
+        letters
+    }
+
+    pub(super) fn deliver(&mut self, from: NodeId, body: Value) {
+        self.letterboxes.retain(|letterbox| !letterbox.is_closed());
+        self.letterboxes.iter_mut().for_each(|letterbox| _ = letterbox.try_send((from, body.clone())));
     }
 
     pub(super) fn note_keeping(&mut self, node: &Party, workers: &mut WorkerPool) {

@@ -11,9 +11,9 @@ mod patterns;
 
 pub use inbox::Inbox;
 
-use crate::census::{self, Counts, Roll, Sought};
+use crate::census::{Cursor, Page, Roll, Sought};
 use crate::commands::glob::Glob;
-use crate::commands::publishing::ChannelKind;
+use crate::commands::publishing::{ChannelKind, SHARD, check_channel};
 use crate::keyspace::Receivers;
 use crate::limits;
 use event_listener::Event;
@@ -25,6 +25,7 @@ use inbox::Push;
 use parking_lot::Mutex;
 use patterns::{Found, Head, HeadLengths, Search};
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -55,6 +56,7 @@ struct Audiences {
     /// The sessions that have a pattern with this head.
     by_head: BTreeMap<(Head, usize), Arc<Inbox>>,
     head_lengths: HeadLengths,
+    with_patterns: BTreeMap<usize, Arc<Inbox>>,
     /// The relay has begun on every commit before this, and has finished all but the last.
     position: Option<Position>,
     awaits_listing: bool,
@@ -79,6 +81,7 @@ impl Channels {
         };
         audiences.head_lengths.add(Head::of(name));
         audiences.by_head.insert((Head::of(name), id), inbox.clone());
+        audiences.with_patterns.insert(id, inbox.clone());
         drop(audiences);
         inbox.patterns.lock().insert(name, glob, since);
     }
@@ -87,8 +90,12 @@ impl Channels {
         if kind == ChannelKind::Pattern {
             let mut patterns = inbox.patterns.lock();
             patterns.remove(name);
+            let mut audiences = self.audiences.lock();
             if !patterns.has(Head::of(name)) {
-                self.audiences.lock().by_head.remove(&(Head::of(name), id));
+                audiences.by_head.remove(&(Head::of(name), id));
+            }
+            if patterns.after(None).next().is_none() {
+                audiences.with_patterns.remove(&id);
             }
             return;
         }
@@ -98,18 +105,61 @@ impl Channels {
         }
     }
 
-    pub fn count(&self, sought: &Sought) -> Counts {
-        let audiences = self.audiences.lock();
-        let Audiences { named, by_head, .. } = &*audiences;
-        if !matches!(sought, Sought::Patterns) {
-            return sought
-                .among(named.keys().map(|it| &it[..]), |name| named.get(name).map_or(0, BTreeMap::len));
+    pub fn count(&self, sought: &Sought, after: Option<Cursor>) -> Page {
+        let kind = |are_shards| if are_shards { ChannelKind::Shard } else { ChannelKind::Plain };
+        match sought {
+            Sought::Named { are_shards, channels } => {
+                let named = &self.audiences.lock().named;
+                let count = |name: &Vec<u8>| {
+                    let audience = named.get(
+                        &check_channel(name).map(|()| kind(*are_shards).published_name(name)).ok()?[..],
+                    )?;
+                    Some((name.clone(), audience.len()))
+                };
+                Page { counts: channels.iter().filter_map(count).collect(), next: None }
+            }
+            Sought::Matching { are_shards, pattern } => {
+                let from = after.as_ref().map_or(Unbounded, |Cursor(name, _)| Excluded(&name[..]));
+                let audiences = self.audiences.lock();
+                let names = audiences.named.range::<[u8], _>((from, Unbounded)).map(|(name, _)| name.clone());
+                let (names, has_more) = Page::take(names, |name| name.len());
+                drop(audiences);
+                let Ok(glob) = Glob::new(pattern) else { return Page::default() };
+                let of_kind = names.iter().filter(|name| name.starts_with(SHARD) == *are_shards);
+                let shown = of_kind.map(|name| name.strip_prefix(SHARD).unwrap_or(name));
+                Page {
+                    counts: shown.filter(|name| glob.matches(name)).map(|name| (name.into(), 1)).collect(),
+                    next: names.last().filter(|_| has_more).map(|name| Cursor(name.to_vec(), 0)),
+                }
+            }
+            Sought::Patterns => self.count_patterns(after),
+            Sought::Clients => Page::default(),
         }
-        let inboxes = BTreeMap::from_iter(by_head.iter().map(|((_, id), inbox)| (*id, inbox.clone())));
-        drop(audiences);
-        let names =
-            |inbox: &Arc<Inbox>| Vec::from_iter(inbox.patterns.lock().names().map(|it| (it.to_vec(), 1)));
-        inboxes.values().flat_map(names).collect()
+    }
+
+    /// Session by session, since each has its own.
+    fn count_patterns(&self, after: Option<Cursor>) -> Page {
+        let Cursor(last, first_id) = after.unwrap_or(Cursor(Vec::new(), 0));
+        let sessions = self
+            .audiences
+            .lock()
+            .with_patterns
+            .range(first_id..)
+            .map(|(id, it)| (*id, it.clone()))
+            .collect::<Vec<_>>();
+        let patterns = sessions.iter().flat_map(|(id, inbox)| {
+            let patterns = inbox.patterns.lock();
+            // If there are more, these alone fill the page.
+            let (names, _) =
+                Page::take(patterns.after((*id == first_id).then_some(&last)).cloned(), |it| it.len());
+            names.into_iter().map(move |name| (*id, name))
+        });
+        let (patterns, _) = Page::take(patterns, |(_, name)| name.len());
+        let hash = |name: &[u8]| sha1_smol::Sha1::from(name).digest().bytes().to_vec();
+        Page {
+            counts: patterns.iter().map(|(_, name)| (hash(name), 1)).collect(),
+            next: patterns.last().map(|(id, name)| Cursor(name.to_vec(), *id)),
+        }
     }
 
     /// For after a join: waits until other nodes will count this one's subscribers, or its relay has failed.
@@ -143,12 +193,16 @@ impl Channels {
                     Delay::new(LINGER).await;
                 }
             };
-            let listed = census::stay_listed(harbor, Roll::Relays, || {
+            let listed = Roll::Relays.stay_on(harbor, || {
                 self.audiences.lock().awaits_listing = false;
                 self.has_changed.notify(usize::MAX);
             });
-            or(or(all_have_left, listed), self.relay_from(harbor, start)).await;
-            census::leave_list(harbor, Roll::Relays).await;
+            let fails = async {
+                or(listed, self.relay_from(harbor, start)).await;
+                self.close_all();
+            };
+            or(all_have_left, fails).await;
+            Roll::Relays.leave(harbor).await;
         }
     }
 
@@ -156,9 +210,6 @@ impl Channels {
     async fn relay_from(&self, harbor: &Harbor, start: Position) {
         let (mut messages, mut bytes) = (Subscriber::after(harbor, b"", start), 0);
         while let Some(Ok(message)) = self.next_of(&mut messages).await {
-            if message.channel == Roll::Relays.questions() {
-                census::answer(harbor, &message.value.bytes, |sought| self.count(sought));
-            }
             bytes += self.distribute(message);
             if bytes >= RELAYED_AT_ONCE {
                 bytes = 0;
@@ -166,9 +217,13 @@ impl Channels {
                 yield_now().await;
             }
         }
-        let Audiences { named, by_head, .. } = std::mem::take(&mut *self.audiences.lock());
+    }
+
+    /// They have missed a message, or a census has left them out.
+    fn close_all(&self) {
+        let Audiences { named, with_patterns, .. } = std::mem::take(&mut *self.audiences.lock());
         let named = named.values().flat_map(BTreeMap::values).map(|(inbox, _)| inbox);
-        named.chain(by_head.values()).for_each(|inbox| inbox.close());
+        named.chain(with_patterns.values()).for_each(|inbox| inbox.close());
         self.has_changed.notify(usize::MAX);
     }
 

@@ -78,8 +78,10 @@ impl Patterns {
         self.filed.range((head, Arc::default())..).next().is_some_and(|((other, _), _)| *other == head)
     }
 
-    pub fn names(&self) -> impl Iterator<Item = &Arc<[u8]>> {
-        self.filed.keys().map(|(_, pattern)| pattern)
+    /// In an order that does not change.
+    pub fn after(&self, last: Option<&[u8]>) -> impl Iterator<Item = &Arc<[u8]>> {
+        let from = last.map_or(Bound::Unbounded, |last| Bound::Excluded((Head::of(last), last.into())));
+        self.filed.range((from, Bound::Unbounded)).map(|((_, pattern), _)| pattern)
     }
 
     /// Goes on to the next pattern that matches, but does only so much.

@@ -4,7 +4,6 @@
 //! added, as Redis does.
 
 use super::args::{add, integer};
-use super::bounded;
 use super::filter::{Filter, page, parse_cursor};
 use super::float::{Float, NOT_A_FLOAT};
 use super::sample::Sample;
@@ -94,7 +93,8 @@ pub fn hmget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         (keyspace.map(Hash, &args[1])?, Vec::from_iter(args[2..].iter().map(|name| scan_key(name))));
     hash.prefetch(keyspace, &keys, Mode::Read)?;
     let found = keys.iter().map(|key| hash.get(keyspace, key)).collect::<harbor::Result<Vec<_>>>()?;
-    bounded(found.iter().map(|stored| Reply::bulk_or_nil(stored.as_ref().map(|stored| unpack(stored).1))))
+    keyspace
+        .reply(found.iter().map(|stored| Reply::bulk_or_nil(stored.as_ref().map(|stored| unpack(stored).1))))
         .map(Reply::Array)
 }
 
@@ -113,15 +113,18 @@ pub fn hlen(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn hgetall(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    bounded(all(keyspace, &args[1])?.iter().flat_map(pair).map(Reply::bulk)).map(Reply::Map)
+    let all = all(keyspace, &args[1])?;
+    keyspace.reply(all.iter().flat_map(pair).map(Reply::bulk)).map(Reply::Map)
 }
 
 pub fn hkeys(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    bounded(all(keyspace, &args[1])?.iter().map(|entry| Reply::bulk(pair(entry)[0]))).map(Reply::Array)
+    let all = all(keyspace, &args[1])?;
+    keyspace.reply(all.iter().map(|entry| Reply::bulk(pair(entry)[0]))).map(Reply::Array)
 }
 
 pub fn hvals(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    bounded(all(keyspace, &args[1])?.iter().map(|entry| Reply::bulk(pair(entry)[1]))).map(Reply::Array)
+    let all = all(keyspace, &args[1])?;
+    keyspace.reply(all.iter().map(|entry| Reply::bulk(pair(entry)[1]))).map(Reply::Array)
 }
 
 pub fn hincrby(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

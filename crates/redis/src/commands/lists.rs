@@ -168,7 +168,7 @@ pub fn lrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (first, last) = (integer(&args[2])?, integer(&args[3])?);
     let list = keyspace.list(&args[1])?;
     let span = span(list.len(keyspace)?, first, last);
-    keyspace.hold_reply(span.len())?;
+    keyspace.expect_reply(span.len())?;
     Ok(Reply::bulks(list.range(keyspace, span)?.iter().map(text)))
 }
 

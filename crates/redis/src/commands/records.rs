@@ -1,7 +1,6 @@
 //! The libraries' records, and the rows of their tables, as JSON.
 
 use super::args::{Options, at_least};
-use super::bounded;
 use crate::error::{Error, Outcome, SYNTAX, WRONG_TYPE};
 use crate::keyspace::{Entry, Keyspace, Kind, client_name};
 use crate::resp::{Arg, Reply};
@@ -123,8 +122,7 @@ pub fn table_range(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         return Ok(Reply::Pairs(Vec::new()));
     }
     let rows = with_table(keyspace, &args[1], |table, keyspace| Ok(table.select(keyspace, &query)?))?;
-    keyspace.hold_reply(2 * rows.len())?;
-    bounded(rows.into_iter().flat_map(|(key, row)| [key, row]).map(Reply::bulk)).map(Reply::Pairs)
+    keyspace.reply(rows.into_iter().flat_map(|(key, row)| [key, row]).map(Reply::bulk)).map(Reply::Pairs)
 }
 
 /// The parts that one of these commands is likely to need. `None` for any other.

@@ -1,7 +1,6 @@
 //! Choosing members or fields at random.
 
 use super::args::{is, symmetric};
-use super::bounded;
 use crate::error::{Outcome, SYNTAX};
 use crate::keyspace::Keyspace;
 use crate::keyspace::fields::Entries;
@@ -57,7 +56,7 @@ impl Sample {
         };
         let repeats_among = if count < 0 && !drawn.is_empty() { Some(len(keyspace)?) } else { None };
         if repeats_among.is_some() {
-            keyspace.hold_reply(self.size() * (1 + usize::from(self.with_values)))?;
+            keyspace.expect_reply(self.size() * (1 + usize::from(self.with_values)))?;
         }
         let (mut dice, mut shown) = (fastrand::Rng::with_seed(keyspace.draw()), 0);
         // One that has been shown comes again as often as it would in a draw from the whole collection.
@@ -67,6 +66,6 @@ impl Sample {
             drawn.get(at)
         });
         let items = picked.flat_map(|entry| show(entry).into_iter().take(1 + usize::from(self.with_values)));
-        bounded(items).map(if self.with_values { Reply::Pairs } else { Reply::Array })
+        keyspace.reply(items).map(if self.with_values { Reply::Pairs } else { Reply::Array })
     }
 }

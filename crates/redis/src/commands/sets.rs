@@ -1,7 +1,6 @@
 //! Commands for sets. A set is a map whose values are empty.
 
 use super::args::{Options, at_least};
-use super::bounded;
 use super::filter::{Filter, page, parse_cursor};
 use super::sample::Sample;
 use crate::error::{Outcome, SYNTAX};
@@ -49,8 +48,8 @@ fn change(keyspace: &mut Keyspace, key: &[u8], members: &[Arg], adds: bool) -> O
     Ok(changed)
 }
 
-fn unordered(members: Vec<Arg>) -> Outcome {
-    bounded(members.into_iter().map(Reply::Bulk)).map(Reply::Set)
+fn unordered(keyspace: &Keyspace, members: Vec<Arg>) -> Outcome {
+    keyspace.reply(members.into_iter().map(Reply::Bulk)).map(Reply::Set)
 }
 
 pub fn sadd(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -95,7 +94,7 @@ pub fn spop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let set = keyspace.map(Set, &args[1])?;
     let popped = names(fields::sample(keyspace, &set, count.unwrap_or(1))?);
     change(keyspace, &args[1], &popped, false)?;
-    if count.is_some() { unordered(popped) } else { Ok(Reply::bulk_or_nil(popped.first())) }
+    if count.is_some() { unordered(keyspace, popped) } else { Ok(Reply::bulk_or_nil(popped.first())) }
 }
 
 /// The optional count of `SPOP`, `ZPOPMIN` and `ZPOPMAX`.
@@ -144,7 +143,8 @@ fn combine(keyspace: &mut Keyspace, keys: &[Arg], algebra: Algebra) -> Outcome<V
 
 /// Also `SMEMBERS`, which is the intersection of one set.
 pub fn list(keyspace: &mut Keyspace, args: &[Arg], algebra: Algebra) -> Outcome {
-    unordered(combine(keyspace, &args[1..], algebra)?)
+    let members = combine(keyspace, &args[1..], algebra)?;
+    unordered(keyspace, members)
 }
 
 pub fn store(keyspace: &mut Keyspace, args: &[Arg], algebra: Algebra) -> Outcome {

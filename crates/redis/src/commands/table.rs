@@ -1,6 +1,6 @@
 //! Every command: its name, how many words it takes, what it may do, where its keys are, and its code.
 
-use super::Listening::{Count, Join, Leave};
+use super::Listening::{Join, Leave};
 use super::SessionCommand::{
     Auth, ClientGetname, ClientId, ClientInfo, ClientSetname, ConfigResetstat, Hello, Info,
 };
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::error::{Outcome, quoted};
 use crate::resp::{Arg, Reply};
-use Handler::{Blocking, Data, Listening, Local, Script, Session, Walk};
+use Handler::{Blocking, Census, Data, Listening, Local, Script, Session, Walk};
 use harbor::collections::raw::Direction::{Backward, Forward};
 use harbor::config::Role::{self, Admin, ReadOnly, ReadWrite};
 
@@ -216,11 +216,11 @@ pub static COMMANDS: &[Command] = &[
     // Channels
     command("psubscribe",   -2, ReadOnly,  NONE, Listening(Join(Pattern))),
     command("publish",       3, ReadWrite, NONE, Data(|space, args| publishing::publish(space, args, Plain))),
-    command("pubsub|channels", -2, ReadOnly, NONE, Listening(Count)),
-    command("pubsub|numpat", 2, ReadOnly,  NONE, Listening(Count)),
-    command("pubsub|numsub", -2, ReadOnly, NONE, Listening(Count)),
-    command("pubsub|shardchannels", -2, ReadOnly, NONE, Listening(Count)),
-    command("pubsub|shardnumsub", -2, ReadOnly, NONE, Listening(Count)),
+    command("pubsub|channels", -2, ReadOnly, NONE, Census),
+    command("pubsub|numpat", 2, ReadOnly,  NONE, Census),
+    command("pubsub|numsub", -2, ReadOnly, NONE, Census),
+    command("pubsub|shardchannels", -2, ReadOnly, NONE, Census),
+    command("pubsub|shardnumsub", -2, ReadOnly, NONE, Census),
     command("punsubscribe", -1, ReadOnly,  NONE, Listening(Leave(Pattern))),
     command("spublish",      3, ReadWrite, NONE, Data(|space, args| publishing::publish(space, args, Shard))),
     command("ssubscribe",   -2, ReadOnly,  NONE, Listening(Join(Shard))),
@@ -248,7 +248,7 @@ pub static COMMANDS: &[Command] = &[
     command("client|getname", 2, ReadOnly, NONE, Session(ClientGetname)),
     command("client|id",     2, ReadOnly,  NONE, Session(ClientId)),
     command("client|info",   2, ReadOnly,  NONE, Session(ClientInfo)),
-    command("client|list",   2, ReadWrite, NONE, Listening(Count)),
+    command("client|list",   2, ReadWrite, NONE, Census),
     command("client|setinfo", 4, ReadOnly, NONE, Local(|_| Ok(Reply::OK))),
     command("client|setname", 3, ReadOnly, NONE, Session(ClientSetname)),
     command("command",      -1, ReadOnly,  NONE, Local(introspect)),

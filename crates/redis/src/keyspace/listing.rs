@@ -50,6 +50,6 @@ impl Keyspace<'_> {
         for key in &doubtful {
             found.extend(self.get(key)?.and_then(|_| name(key)));
         }
-        self.hold_reply(found.len()).map(|()| found.into_iter().collect())
+        self.expect_reply(found.len()).map(|()| found.into_iter().collect())
     }
 }

@@ -6,6 +6,7 @@
 use super::batch::{Answer, Batch, Job};
 use super::host::{Ahead, Output};
 use super::wait::Wait;
+use super::waiting_room::WaitingRoom;
 use super::{Service, Session};
 use crate::channels::Inbox;
 use crate::resp::{Protocol, Reply, weight};
@@ -14,8 +15,9 @@ use harbor::Cancel;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
+use tokio::sync::Notify;
 
 /// A pop under way. Dropping it ends the wait, for a server that stops drops its connections' tasks wherever they are.
 struct Blocked {
@@ -50,6 +52,9 @@ impl Session {
         }
         // Its keys are also held by the transaction.
         let own = if let Job::Command(request, _) = &job { 2 * weight(&request.args) } else { 0 };
+        let keys = if let Job::Command(request, _) = &job { WaitingRoom::keys_of(request) } else { 0 };
+        let (room, mut must_pause) =
+            (self.service.waiting_rooms[usize::from(self.is_read_only())].clone(), false);
         let (batch, held) = (self.batch(vec![job]), self.buffered() + own);
         // An item that is there costs a `WATCH` loop no turn, so it first only looks.
         let mut only_looks = self.watch.has_turn();
@@ -61,7 +66,8 @@ impl Session {
         let answer = loop {
             let looked_at = self.service.clock.now();
             let sleeps_in_turn = !only_looks && self.watch.keeps_list(&batch.jobs[0], until);
-            let wait = Arc::new(Wait::new(until, only_looks, out.keep_pass(), hung_up.clone()));
+            let (stay, has_hung_up) = (room.stay(keys, must_pause), Notify::new());
+            let wait = Arc::new(Wait::new(until, only_looks, out.keep_pass(), hung_up.clone(), stay));
             batch.budget.exempt(wait.had_pass);
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
@@ -75,6 +81,7 @@ impl Session {
                     or(out.has_hung_up(), wait.until_asleep()).await;
                 }
                 hung_up.cancel();
+                has_hung_up.notify_one();
                 std::future::pending().await
             };
             let batch = Batch { wait: Some(wait.clone()), ..batch.clone() };
@@ -83,6 +90,14 @@ impl Session {
                     wait.fall_asleep();
                     batch.clock.sleep(until.saturating_sub(batch.clock.now())).await;
                 }
+                if must_pause {
+                    wait.fall_asleep();
+                    let times_out = async {
+                        let Some(until) = until else { return std::future::pending().await };
+                        batch.clock.sleep(until.saturating_sub(batch.clock.now())).await
+                    };
+                    or(or(times_out, has_hung_up.notified()), room.pause(keys, &*batch.clock)).await;
+                }
                 self.run_some(&batch, &mut 1, &mut Vec::new()).await
             };
             let answer = or(listen, pop).await.pop();
@@ -90,7 +105,9 @@ impl Session {
             if wait.has_slept() || is_nil {
                 self.watch.saw_no_item(self.service.clock.now() - looked_at, is_nil && !only_looks);
             }
+            must_pause = wait.stay.was_refused();
             match answer {
+                None if must_pause && !wait.is_behind.load(SeqCst) => {}
                 Some(Answer::Reply(Reply::NilArray)) if only_looks => only_looks = false,
                 Some(answer) => break answer,
                 None => {

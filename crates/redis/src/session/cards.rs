@@ -4,7 +4,7 @@
 //! [census](crate::census) for as long as it has such a connection. One with none asks nothing of the cluster.
 
 use super::{Service, Session};
-use crate::census::{self, Counts, Roll};
+use crate::census::{Cursor, Page, Roll};
 use futures_lite::future::or;
 use futures_timer::Delay;
 use harbor::Harbor;
@@ -40,14 +40,19 @@ impl Cards {
 
 impl Service {
     /// The lines of all of its connections, or of those with names.
-    pub(super) fn lines(&self, only_named: bool) -> Counts {
+    pub(super) fn lines(&self, only_named: bool, after: Option<Cursor>) -> Page {
         let (cards, node) = (self.cards.by_session.lock(), self.host.id());
-        let shown = cards.values().filter(|card| card.is_named || !only_named);
-        shown.map(|card| (format!("{} node={node}\n", card.line).into_bytes(), 1)).collect()
+        let rest = cards.range(after.map_or(0, |Cursor(_, id)| id + 1)..);
+        let (examined, has_more) = Page::take(rest, |(_, card)| card.line.len());
+        let shown = examined.iter().filter(|(_, card)| card.is_named || !only_named);
+        Page {
+            counts: shown.map(|(_, card)| (format!("{} node={node}\n", card.line).into_bytes(), 1)).collect(),
+            next: examined.last().filter(|_| has_more).map(|(id, _)| Cursor(Vec::new(), **id)),
+        }
     }
 
-    /// Tells other nodes of its named connections. It never ends.
-    pub(super) async fn answer_for_clients(&self, harbor: &Harbor) {
+    /// Has other nodes ask this one for as long as it has named connections. It never ends.
+    pub(super) async fn stay_listed_for_names(&self, harbor: &Harbor) {
         loop {
             while !self.cards.has_named() {
                 self.cards.has_name.notified().await;
@@ -57,8 +62,8 @@ impl Service {
                     Delay::new(LINGER).await;
                 }
             };
-            or(all_have_left, census::attend(harbor, Roll::Named, |_| self.lines(true))).await;
-            census::leave_list(harbor, Roll::Named).await;
+            or(all_have_left, Roll::Named.stay_on(harbor, || {})).await;
+            Roll::Named.leave(harbor).await;
         }
     }
 }

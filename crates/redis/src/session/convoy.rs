@@ -96,7 +96,7 @@ impl Convoy {
             all.begin_run(tx)?;
             let (answers, _) = all.run(tx, &replay, None)?;
             let clients = Vec::from_iter(convoy.clients.lock().iter().map(|(client, _)| client.clone()));
-            clients.iter().try_for_each(|client| client.check()).map(|()| answers)
+            clients.iter().try_for_each(|client| client.check_last()).map(|()| answers)
         };
         host.begin(keys, Reads::Snapshot, Some(self.cancel.clone()), body, move |outcome, _| {
             self.end(outcome)

@@ -24,6 +24,11 @@ impl Service {
         is_cut_off
     }
 
+    /// Whether its node has begun to stop, and so runs nothing new.
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.host.library().is_some_and(|harbor| harbor.internal().is_stopping())
+    }
+
     pub(super) fn check_health(&self) -> Outcome<()> {
         match self.is_cut_off() {
             true => Err("TRYAGAIN this node cannot reach a working majority of its cluster".into()),

@@ -80,6 +80,11 @@ struct Quiet {
     unread: usize,
 }
 
+/// The write is to be tried again, once its connection has [looked at the close](Service::heed_timeout).
+#[derive(Debug, thiserror::Error)]
+#[error("the client has closed after a long wait")]
+pub(super) struct Unjudged;
+
 impl Clients {
     pub fn add(
         &self,
@@ -304,6 +309,20 @@ impl Presence {
             self.give_up_if_closed();
         }
         if self.gone.is_cancelled() { Err(harbor::Error::Cancelled) } else { Ok(()) }
+    }
+
+    /// The last step of a write. Only the connection's own task can tell what a close after a long wait means, and that may be late.
+    pub(super) fn check_last(&self) -> harbor::Result<()> {
+        let has_waited = self.quiet.lock().held_up >= OUTAGE;
+        if has_waited && self.is_closed() {
+            return Err(harbor::Error::abort(Unjudged));
+        }
+        self.give_up_if_timed_out();
+        self.check()
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        (self.is_closed)()
     }
 
     /// A turn may pass from one connection to another, so it has a `Cancel` of its own.

@@ -1,16 +1,18 @@
 //! The channels that one connection listens to, and the commands that change them.
 
-use super::Session;
 use super::host::Output;
-use crate::census::{self, Sought};
+use super::{Service, Session};
+use crate::census::Sought;
 use crate::channels::{Channels, Inbox, OVERHEAD};
 use crate::commands::glob::Glob;
 use crate::commands::publishing::{ChannelKind, check_channel};
 use crate::commands::{Control, Handler, Listening, Request};
-use crate::error::{Error, Outcome, is_interruption};
+use crate::error::{Error, Outcome};
 use crate::keyspace::check_size;
 use crate::limits;
 use crate::resp::{Arg, Protocol, Reply};
+use futures_lite::future::{or, pending};
+use harbor::Harbor;
 use harbor::feed::Position;
 use std::collections::BTreeMap;
 use std::io;
@@ -50,6 +52,26 @@ impl Subscriptions {
     fn count(&self, kind: ChannelKind) -> usize {
         let [plain, patterns, shards] = self.names.each_ref().map(BTreeMap::len);
         if kind == ChannelKind::Shard { shards } else { plain + patterns }
+    }
+}
+
+impl Service {
+    /// Brings the subscribers their messages, and answers other nodes. It never ends. Without it, sessions refuse to subscribe.
+    pub async fn relay_messages(&self) {
+        let Some(harbor) = self.host.library() else { return pending().await };
+        let answer = async {
+            let page = |asker, sought: &Sought, after| match sought {
+                Sought::Clients => self.lines(asker != harbor.id(), after),
+                _ => self.channels.count(sought, after),
+            };
+            self.census.attend(harbor, page).await;
+            pending().await
+        };
+        or(answer, or(self.channels.relay(harbor), self.stay_listed_for_names(harbor))).await
+    }
+
+    pub(super) fn relaying(&self) -> Outcome<&Harbor> {
+        Ok(self.host.library().filter(|_| self.channels.has_relay.load(Relaxed)).ok_or(NO_CHANNELS)?)
     }
 }
 
@@ -100,7 +122,7 @@ impl Session {
             return None;
         }
         match (command.handler, command.name, &args[1..]) {
-            (Handler::Listening(Listening::Join(_) | Listening::Leave(_)), ..) => None,
+            (Handler::Listening(_), ..) => None,
             (Handler::Control(Control::Quit | Control::Reset), ..) => None,
             (_, "ping", [] | [_]) => {
                 Some(Reply::bulks([&b"pong"[..], args.get(1).map_or(&[][..], |text| text)]))
@@ -123,11 +145,6 @@ impl Session {
         let (kind, confirmed) = match listening {
             Listening::Join(kind) => (kind, self.join(kind, args.split_off(1)).await),
             Listening::Leave(kind) => (kind, Ok(self.leave(kind, args.split_off(1)))),
-            Listening::Count => {
-                let reply = self.take_census(command.name, &args).await;
-                self.pipeline.push_reply(reply.unwrap_or_else(|error| error.reply()));
-                return self.flush(out).await.map(Continue);
-            }
         };
         if matches!(listening, Listening::Leave(_)) {
             self.subscriptions.inbox.deliver(self.protocol, out).await?;
@@ -180,29 +197,12 @@ impl Session {
         Ok(confirmed)
     }
 
-    async fn take_census(&mut self, command: &str, args: &[Arg]) -> Outcome {
-        let sought = Sought::of(command, args)?;
-        self.refusal.reply().map_or(Ok(()), Err)?;
-        let harbor = self.service.host.library().ok_or(NO_CHANNELS)?;
-        let own = match sought {
-            Sought::Clients => self.service.lines(false),
-            _ => self.service.channels.count(&sought),
-        };
-        let counted = census::take(harbor, sought, own).await;
-        counted.inspect_err(|error| {
-            if matches!(error, Error::Harbor(error) if is_interruption(error)) {
-                self.refusal.begin()
-            }
-        })
-    }
-
     async fn present(&mut self) -> Outcome<Position> {
         if let Some(present) = self.subscriptions.present {
             return Ok(present);
         }
         self.refusal.reply().map_or(Ok(()), Err)?;
-        let harbor = self.service.host.library().filter(|_| self.service.channels.has_relay.load(Relaxed));
-        let present = harbor.ok_or(NO_CHANNELS)?.feed_position_async().await;
+        let present = self.service.relaying()?.feed_position_async().await;
         Ok(*self.subscriptions.present.insert(present.inspect_err(|_| self.refusal.begin())?))
     }
 

@@ -1,5 +1,6 @@
 //! What a blocking pop's body and its connection tell each other.
 
+use super::waiting_room::Stay;
 use harbor::Cancel;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -14,6 +15,7 @@ pub struct Wait {
     /// Whether its connection had the pass to the node's buffers. If so, it must not wait for room.
     pub had_pass: bool,
     pub hung_up: Cancel,
+    pub stay: Stay,
     /// Told when the pop has found nothing, and goes to sleep.
     began: Notify,
     has_slept: AtomicBool,
@@ -26,12 +28,19 @@ pub struct Wait {
 pub struct Behind;
 
 impl Wait {
-    pub fn new(until: Option<Duration>, only_looks: bool, had_pass: bool, hung_up: Cancel) -> Wait {
+    pub fn new(
+        until: Option<Duration>,
+        only_looks: bool,
+        had_pass: bool,
+        hung_up: Cancel,
+        stay: Stay,
+    ) -> Wait {
         Wait {
             until,
             only_looks,
             had_pass,
             hung_up,
+            stay,
             began: Notify::new(),
             has_slept: false.into(),
             is_behind: false.into(),

@@ -306,26 +306,30 @@ fn a_write_behind_a_slow_read_is_withdrawn_only_if_its_client_waits_and_then_clo
     cluster.client(0).converse("INCRBY fees 0 -> :1");
 }
 
-/// The pattern is slow to match against such names. They grow in number until the listing outlasts the client.
+/// A listing waits for a body that holds an expired key. On a busy machine the key may be swept before it is held.
 #[test]
 fn a_write_behind_a_slow_listing_is_withdrawn_if_its_client_waits_and_then_closes() {
-    let cluster = Cluster::start(1);
-    let (mut witness, name, pattern) = (cluster.client(0), "a".repeat(60_000), "a".repeat(250));
-    for doublings in 4.. {
-        (0..1 << doublings).for_each(|number| witness.converse(&format!("SET {name}{number} 1 -> +OK")));
-        let mut impatient = cluster.client(0);
-        send(&mut impatient, &[&format!("KEYS *{pattern}b"), "INCR fees"]);
+    let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let mut witness = cluster.client(0);
+    let is_withdrawn = |_| {
+        witness.converse("SET lease 1 PX 500 -> +OK");
+        let (end, mut impatient) = (hold(&cluster.nodes[0], "lease"), cluster.client(0));
+        sleep(NOTICE / 3);
+        send(&mut impatient, &["KEYS *", "INCR fees"]);
         sleep(NOTICE);
         half_close(&impatient);
         sleep(NOTICE / 4);
         let was_slow = witness.ask("DEL fees") == ":0";
+        end();
         let replies = [impatient.reply(), impatient.reply()];
-        if replies[1].starts_with("-TRYAGAIN ") {
-            assert!(!replies[0].starts_with('-'), "it got {replies:?}");
-            return witness.converse("EXISTS fees -> :0");
-        }
-        assert!(!was_slow, "it got {replies:?}");
-    }
+        assert!(
+            !replies[0].starts_with('-') && replies[1].starts_with("-TRYAGAIN ") == was_slow,
+            "it got {replies:?}"
+        );
+        witness.converse("EXISTS fees -> :0");
+        was_slow
+    };
+    assert!((0..5).any(is_withdrawn), "no listing was slow");
 }
 
 /// The flush waits for the marker of restores, which a node's first transaction reads.

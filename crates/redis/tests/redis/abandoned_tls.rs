@@ -139,3 +139,25 @@ fn a_close_is_told_from_a_request_behind_more_than_the_node_decrypts() {
     let replies = clients.each_mut().map(Client::reply);
     assert!(replies[0].starts_with("-TRYAGAIN ") && replies[1] == ":1", "they got {replies:?}");
 }
+
+/// The first write is held up, and the connection then waits for its client to read. So no transaction sees the last request come.
+#[test]
+fn bug_2022_a_short_request_between_two_transactions_is_not_taken_for_a_close() {
+    let cluster =
+        Cluster::start_with(1, |config, dir| config.tls = Some(harbor::tls::generate(config, dir).unwrap()));
+    let (mut sender, mut witness) = (secure_client(&cluster, 0), secure_client(&cluster, 0));
+    witness.call(&["SET", "large", &"x".repeat(1_000_000)]);
+    let end = hold(&cluster.nodes[0], "fees");
+    sender.send(format!("INCR fees\r\n{}CLIENT ID\r\nINCR dues\r\n", "GET large\r\n".repeat(100)).as_bytes());
+    sleep(NOTICE);
+    end();
+    eventually("the first has run", || witness.ask("EXISTS fees") == ":1");
+    sleep(NOTICE / 2);
+    sender.send(b"PING\n");
+    let stream = sender.0.get_mut();
+    stream.conn.send_close_notify();
+    stream.flush().unwrap();
+    stream.sock.shutdown(Shutdown::Write).unwrap();
+    let replies = Vec::from_iter((0..104).map(|_| sender.reply()).skip(102));
+    assert_eq!(replies, [":1", "+PONG"]);
+}

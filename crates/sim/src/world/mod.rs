@@ -555,7 +555,7 @@ impl<B: Body> World<B> {
                 _ = self.process_mut(id).map(|process| process.pages.insert(scan, page))
             }
             Effect::EndTrial(peer, end) => self.network.end_trial(self.now, id, peer, end),
-            Effect::Discard(_) => {}
+            Effect::Discard(_) | Effect::Letter(..) => {}
             Effect::Line(line, op) => self.operate_line(id, line, op),
             Effect::Stop(reason) => {
                 self.kill(id);

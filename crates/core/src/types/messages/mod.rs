@@ -24,6 +24,7 @@ pub(crate) use snapshots::*;
 pub(crate) use turns::*;
 pub(crate) use writes::*;
 
+use super::ids::{NodeId, Value};
 use serde::{Deserialize, Serialize};
 
 macro_rules! messages {
@@ -47,7 +48,16 @@ messages! {
         Part(MessagePart),
         Relayed(RelayedPacket),
         Beat(Beat),
+        Letter(Box<Letter>),
     }
+}
+
+/// From one member's driver to another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub body: Value,
 }
 
 impl Message {

@@ -10,10 +10,10 @@ use crate::error::Result;
 use crate::tree::batch::Changes;
 use crate::tree::parts::{Parts, malformed};
 use crate::tree::range::Direction;
-use harbor_core::client::Mode;
+use harbor_core::client::{Failure, MAX_READ_BYTES, MAX_WRITE_BYTES, Mode};
 use harbor_core::planted::Bug;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 /// A search among pending entries reads at least so many at a time.
@@ -71,6 +71,8 @@ struct Ledger {
     changes: Changes,
     /// How many pending entries each consumer gains, and when it was seen if it has acted.
     consumers: BTreeMap<Vec<u8>, (i64, Option<i64>)>,
+    /// The bytes of the names in the deliveries that it has paid for.
+    named: usize,
 }
 
 impl Delivery {
@@ -109,6 +111,7 @@ impl RawStream {
         let ids = Vec::from_iter(entries.iter().skip(skipped).map(|&(id, _)| id).filter(|_| acknowledged));
         // They are pending already if the group has been set back.
         let (old, mut ledger) = (self.deliveries(parts, &group, &ids, Mode::Write)?, Ledger::new(group));
+        ledger.pay(ids.len(), consumer)?;
         for (id, old) in ids.into_iter().zip(old) {
             ledger.replace(
                 old,
@@ -142,13 +145,13 @@ impl RawStream {
 
     /// Returns how many of these were pending.
     pub fn acknowledge(&mut self, parts: &mut dyn Parts, group: Group, ids: &[StreamId]) -> Result<usize> {
-        let found = self.deliveries(parts, &group, ids, Mode::Write)?.into_iter().flatten();
-        let (found, mut ledger) = (BTreeMap::from_iter(found.map(|it| (it.id, it))), Ledger::new(group));
+        let found = self.deliveries(parts, &group, &distinct(ids), Mode::Write)?;
+        let (found, mut ledger) = (Vec::from_iter(found.into_iter().flatten()), Ledger::new(group));
         let count = found.len();
         if count == 0 {
             return Ok(0);
         }
-        found.into_values().for_each(|old| ledger.replace(Some(old), None));
+        found.into_iter().for_each(|old| ledger.replace(Some(old), None));
         ledger.close(self, parts).map(|()| count)
     }
 
@@ -189,14 +192,14 @@ impl RawStream {
         ids: &[StreamId],
         claim: Claim,
     ) -> Result<Vec<RawEntry>> {
-        let found = ids.iter().copied().zip(self.deliveries(parts, &group, ids, Mode::Write)?);
-        // An id may be given twice.
+        let distinct = distinct(ids);
+        let found = distinct.iter().copied().zip(self.deliveries(parts, &group, &distinct, Mode::Write)?);
         let (mut pending, mut ledger) = (BTreeMap::from_iter(found), Ledger::new(group));
         let mut entries = Vec::new();
         for (&id, item) in ids.iter().zip(self.items(parts, ids, Mode::Read)?) {
             let delivery = pending.entry(id).or_default();
             match item {
-                Some(item) => entries.extend(ledger.claim(id, delivery, &claim).then_some((id, item))),
+                Some(item) => entries.extend(ledger.claim(id, delivery, &claim)?.then_some((id, item))),
                 None => ledger.replace(delivery.take(), None),
             }
         }
@@ -226,7 +229,7 @@ impl RawStream {
                 let id = delivery.id;
                 match item {
                     Some(item) => {
-                        entries.extend(ledger.claim(id, &mut Some(delivery), &claim).then_some((id, item)))
+                        entries.extend(ledger.claim(id, &mut Some(delivery), &claim)?.then_some((id, item)))
                     }
                     None => gone.push(delivery),
                 }
@@ -280,7 +283,9 @@ impl RawStream {
             for (&at, item) in places.iter().zip(self.items(parts, &ids, Mode::Read)?) {
                 let (id, mut delivery) = (page[at].id, Some(page[at].clone()));
                 match item {
-                    Some(item) if ledger.claim(id, &mut delivery, &claim) => claimed.entries.push((id, item)),
+                    Some(item) if ledger.claim(id, &mut delivery, &claim)? => {
+                        claimed.entries.push((id, item))
+                    }
                     Some(_) => continue,
                     None => {
                         ledger.replace(delivery, None);
@@ -345,6 +350,10 @@ impl RawStream {
         ids: &[StreamId],
         mode: Mode,
     ) -> Result<Vec<Option<Delivery>>> {
+        // Each key has the group's name. If those were all there, they could not be read.
+        if ids.len() * group.name.len() > MAX_READ_BYTES {
+            return Err(Failure::TooLarge.into());
+        }
         let prefix = keys::prefix(PENDING, &[&group.name]);
         let stored =
             self.0.get_all(parts, &Vec::from_iter(ids.iter().map(|&id| keys::with_id(&prefix, id))), mode)?;
@@ -376,9 +385,20 @@ impl RawStream {
     }
 }
 
+/// An id may be given again and again, and its delivery may be large.
+fn distinct(ids: &[StreamId]) -> Vec<StreamId> {
+    BTreeSet::from_iter(ids.iter().copied()).into_iter().collect()
+}
+
 impl Ledger {
     fn new(group: Group) -> Ledger {
-        Ledger { group, changes: Changes::new(), consumers: BTreeMap::new() }
+        Ledger { group, changes: Changes::new(), consumers: BTreeMap::new(), named: 0 }
+    }
+
+    /// Before it makes so many deliveries. Each has both names in two records, and those must fit in one transaction.
+    fn pay(&mut self, deliveries: usize, consumer: &[u8]) -> Result<()> {
+        self.named += deliveries * (self.group.name.len() + consumer.len());
+        if self.named > MAX_WRITE_BYTES { Err(Failure::TooLarge.into()) } else { Ok(()) }
     }
 
     fn see(&mut self, consumer: &[u8], now: i64) {
@@ -398,20 +418,21 @@ impl Ledger {
     }
 
     /// For an entry that exists. Returns whether it is claimed, and then updates its `delivery`.
-    fn claim(&mut self, id: StreamId, delivery: &mut Option<Delivery>, claim: &Claim) -> bool {
+    fn claim(&mut self, id: StreamId, delivery: &mut Option<Delivery>, claim: &Claim) -> Result<bool> {
         if !delivery.as_ref().map_or(claim.is_forced, |old| old.idle(claim.now) >= claim.least_idle) {
-            return false;
+            return Ok(false);
         }
+        self.pay(1, claim.consumer)?;
         let so_far = delivery.as_ref().map_or(1, |old| old.deliveries);
         let deliveries = claim.deliveries.unwrap_or(so_far.saturating_add(claim.counts.into()));
         let new = Delivery { id, consumer: claim.consumer.into(), delivered: claim.delivered, deliveries };
         self.replace(delivery.replace(new.clone()), Some(new));
         self.see(claim.consumer, claim.now);
-        true
+        Ok(true)
     }
 
     fn close(self, stream: &mut RawStream, parts: &mut dyn Parts) -> Result<()> {
-        let Ledger { mut group, mut changes, consumers } = self;
+        let Ledger { mut group, mut changes, consumers, .. } = self;
         let keys = Vec::from_iter(consumers.keys().map(|name| keys::consumer(&group.name, name)));
         let stored = stream.0.get_all(parts, &keys, Mode::Write)?;
         for ((key, stored), (gain, seen)) in keys.into_iter().zip(stored).zip(consumers.into_values()) {

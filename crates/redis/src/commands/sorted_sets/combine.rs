@@ -103,7 +103,7 @@ pub fn run(keyspace: &mut Keyspace, args: &[Arg], algebra: Algebra, purpose: Use
 
     let members = combine(keyspace, inputs, algebra, aggregate)?;
     match purpose {
-        Use::List => listing(members, with_scores),
+        Use::List => listing(keyspace, members, with_scores),
         Use::Store => SortedSet::store(keyspace, &args[1], &members).map(|()| Reply::count(members.len())),
         Use::Count => Ok(Reply::count(members.len().min(limit))),
     }

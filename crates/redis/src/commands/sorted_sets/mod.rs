@@ -6,7 +6,6 @@ pub mod ranges;
 mod score;
 
 use super::args::MultiPop;
-use super::bounded;
 use super::filter::{Filter, page, parse_cursor};
 use super::float::NOT_A_FLOAT;
 use super::sample::Sample;
@@ -43,10 +42,10 @@ fn pair((member, score): Scored) -> [Reply; 2] {
     [Reply::Bulk(member), score::reply(score)]
 }
 
-fn listing(members: Vec<Scored>, with_scores: bool) -> Outcome {
+fn listing(keyspace: &Keyspace, members: Vec<Scored>, with_scores: bool) -> Outcome {
     match with_scores {
-        true => bounded(members.into_iter().flat_map(pair)).map(Reply::Pairs),
-        false => bounded(members.into_iter().map(|(member, _)| Reply::Bulk(member))).map(Reply::Array),
+        true => keyspace.reply(members.into_iter().flat_map(pair)).map(Reply::Pairs),
+        false => keyspace.reply(members.into_iter().map(|(member, _)| Reply::Bulk(member))).map(Reply::Array),
     }
 }
 

@@ -141,7 +141,8 @@ impl Query {
 
 pub fn zrange(keyspace: &mut Keyspace, args: &[Arg], form: Option<(By, bool)>) -> Outcome {
     let query = Query::parse(&args[2..], form, false)?;
-    listing(query.run(keyspace, &args[1])?, query.with_scores)
+    let members = query.run(keyspace, &args[1])?;
+    listing(keyspace, members, query.with_scores)
 }
 
 pub fn zrangestore(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

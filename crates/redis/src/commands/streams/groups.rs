@@ -2,7 +2,6 @@
 
 use super::{count, entries, first_id, id, interval, loose_id, shown};
 use crate::commands::args::{Options, integer, is};
-use crate::commands::bounded;
 use crate::error::{Error, Outcome, SYNTAX, quoted};
 use crate::keyspace::{Keyspace, client_name};
 use crate::resp::{Arg, Reply, parse_integer};
@@ -110,13 +109,12 @@ pub fn xpending(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (stream, group) = open(keyspace, args)?;
     let whose = (&group, rest.first().map(|name| &name[..]));
     let pending = stream.pending(keyspace, whose, ids, limit, |delivery| delivery.idle(now) >= least_idle)?;
-    keyspace.hold_reply(5 * pending.len())?;
     let row = |delivery: &Delivery| {
         let (idle, deliveries) =
             (Reply::Integer(delivery.idle(now)), Reply::count(delivery.deliveries as usize));
         Reply::Array(vec![shown(delivery.id), Reply::bulk(&delivery.consumer), idle, deliveries])
     };
-    bounded(pending.iter().map(row)).map(Reply::Array)
+    keyspace.reply(pending.iter().map(row)).map(Reply::Array)
 }
 
 fn summary(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -125,7 +123,8 @@ fn summary(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         return Ok(Reply::Array(vec![Reply::count(0), Reply::Nil, Reply::Nil, Reply::NilArray]));
     };
     let owners = stream.consumers(keyspace, &group)?.into_iter().filter(|consumer| consumer.pending > 0);
-    let owners = bounded(owners.map(|owner| Reply::bulks([owner.name, owner.pending.to_string().into()])))?;
+    let owners =
+        keyspace.reply(owners.map(|owner| Reply::bulks([owner.name, owner.pending.to_string().into()])))?;
     Ok(Reply::Array(vec![
         Reply::count(group.pending as usize),
         shown(first),

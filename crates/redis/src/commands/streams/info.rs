@@ -3,7 +3,6 @@
 use super::groups::{misused, no_such_group};
 use super::{entries, entry, shown};
 use crate::commands::args::{integer, is};
-use crate::commands::bounded;
 use crate::error::{NO_SUCH_KEY, Outcome};
 use crate::keyspace::Keyspace;
 use crate::resp::{Arg, Reply};
@@ -26,6 +25,11 @@ fn map<'a>(fields: impl IntoIterator<Item = (&'a str, Reply)>) -> Reply {
     Reply::Map(fields.into_iter().flat_map(|(name, value)| [Reply::bulk(name), value]).collect())
 }
 
+/// The items of a map, to which more may be added.
+fn paid<'a>(keyspace: &Keyspace, fields: impl IntoIterator<Item = (&'a str, Reply)>) -> Outcome<Vec<Reply>> {
+    keyspace.reply(fields.into_iter().flat_map(|(name, value)| [Reply::bulk(name), value]))
+}
+
 pub fn consumers(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (stream, now) = (open(keyspace, args)?, keyspace.clock());
     let group = stream.group(keyspace, &args[3], Mode::Read)?.ok_or_else(|| no_such_group(args))?;
@@ -33,7 +37,7 @@ pub fn consumers(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         let idle = Reply::Integer(now.saturating_sub(consumer.seen).max(0));
         map([("name", Reply::Bulk(consumer.name)), ("pending", number(consumer.pending)), ("idle", idle)])
     });
-    bounded(rows).map(Reply::Array)
+    keyspace.reply(rows).map(Reply::Array)
 }
 
 pub fn groups(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -41,7 +45,8 @@ pub fn groups(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let rows = stream.groups(keyspace)?.into_iter().map(|group| {
         let counts = [("consumers", number(group.consumers)), ("pending", number(group.pending))];
         let name = [("name", Reply::bulk(&group.name))];
-        Ok(map(name.into_iter().chain(counts).chain(progress(keyspace, &stream, &group)?)))
+        let progress = progress(keyspace, &stream, &group)?;
+        paid(keyspace, name.into_iter().chain(counts).chain(progress)).map(Reply::Map)
     });
     rows.collect::<Outcome<_>>().map(Reply::Array)
 }
@@ -93,7 +98,7 @@ pub fn stream(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         fields.extend([("groups", Reply::count(groups.len())), ("first-entry", or_nil(first))]);
         fields.push(("last-entry", or_nil(stream.outermost(keyspace, Backward)?)));
     }
-    Ok(bounded(std::iter::once(map(fields)))?.remove(0))
+    Ok(map(fields))
 }
 
 fn in_full(keyspace: &mut Keyspace, stream: &RawStream, group: &Group, limit: usize) -> Outcome {
@@ -105,19 +110,20 @@ fn in_full(keyspace: &mut Keyspace, stream: &RawStream, group: &Group, limit: us
         };
         let found =
             stream.pending(keyspace, (group, consumer), StreamId::ZERO..=StreamId::MAX, limit, |_| true)?;
-        bounded(found.into_iter().map(row)).map(Reply::Array)
+        keyspace.reply(found.into_iter().map(row)).map(Reply::Array)
     };
     let mut fields = vec![("name", Reply::bulk(&group.name))];
     fields.extend(progress(keyspace, stream, group)?);
-    fields.extend([("pel-count", number(group.pending)), ("pending", pending(keyspace, None)?)]);
+    fields.push(("pel-count", number(group.pending)));
+    let mut row = paid(keyspace, fields)?;
+    row.extend([Reply::bulk("pending"), pending(keyspace, None)?]);
     let consumers = stream.consumers(keyspace, group)?.into_iter().map(|consumer| {
-        Ok(map([
-            ("name", Reply::bulk(&consumer.name)),
-            ("seen-time", Reply::Integer(consumer.seen)),
-            ("pel-count", number(consumer.pending)),
-            ("pending", pending(keyspace, Some(&consumer.name))?),
-        ]))
+        let seen = ("seen-time", Reply::Integer(consumer.seen));
+        let fields = [("name", Reply::bulk(&consumer.name)), seen, ("pel-count", number(consumer.pending))];
+        let mut row = paid(keyspace, fields)?;
+        row.extend([Reply::bulk("pending"), pending(keyspace, Some(&consumer.name))?]);
+        Ok(Reply::Map(row))
     });
-    fields.push(("consumers", Reply::Array(consumers.collect::<Outcome<_>>()?)));
-    Ok(map(fields))
+    row.extend([Reply::bulk("consumers"), Reply::Array(consumers.collect::<Outcome<_>>()?)]);
+    Ok(Reply::Map(row))
 }

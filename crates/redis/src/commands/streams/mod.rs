@@ -5,7 +5,6 @@ pub mod info;
 pub mod reading;
 
 use super::args::{Options, integer, is};
-use super::bounded;
 use crate::error::{Error, NO_SUCH_KEY, Outcome, SYNTAX};
 use crate::keyspace::{Keyspace, check_item_size};
 use crate::resp::{Arg, Reply};
@@ -82,9 +81,7 @@ fn entry(id: StreamId, stored: Option<&[u8]>) -> Reply {
 }
 
 fn entries(keyspace: &Keyspace, entries: &[RawEntry]) -> Outcome {
-    // An array, an id, and an array of a name and a value at least.
-    keyspace.hold_reply(5 * entries.len())?;
-    bounded(entries.iter().map(|(id, stored)| entry(*id, Some(stored)))).map(Reply::Array)
+    keyspace.reply(entries.iter().map(|(id, stored)| entry(*id, Some(stored)))).map(Reply::Array)
 }
 
 impl Trimming {

@@ -2,7 +2,7 @@
 
 use super::{count, entries, entry, id, shown};
 use crate::commands::args::is;
-use crate::commands::{Command, Keys, Request, bounded};
+use crate::commands::{Command, Keys, Request};
 use crate::error::{Outcome, SYNTAX, quoted};
 use crate::keyspace::{Keyspace, client_name};
 use crate::resp::{Arg, Reply, parse_integer};
@@ -102,9 +102,8 @@ impl<'a> Reading<'a> {
                         let group = group(keyspace, stream)?;
                         Ok(stream.deliver_again(keyspace, group, taker, first..=StreamId::MAX, self.limit)?)
                     })?;
-                    keyspace.hold_reply(5 * found.len())?;
                     let found = found.iter().map(|(id, stored)| entry(*id, stored.as_deref()));
-                    return Ok(Some(Reply::Array(bounded(found)?)));
+                    return Ok(Some(Reply::Array(keyspace.reply(found)?)));
                 }
                 keyspace.change_stream(key, |keyspace, stream| {
                     let group = group(keyspace, stream)?;
@@ -127,10 +126,11 @@ pub fn xread(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (reading, mut found) = (Reading::parse(args)?, Vec::new());
     for (key, start) in args[reading.keys.clone()].iter().zip(reading.starts(keyspace, args)?) {
         if let Some(entries) = reading.read(keyspace, key, start)? {
-            found.extend([Reply::bulk(client_name(key)), entries]);
+            found.extend(keyspace.reply([Reply::bulk(client_name(key))])?);
+            found.push(entries);
         }
     }
-    Ok(if found.is_empty() { Reply::NilArray } else { Reply::Keyed(bounded(found.into_iter())?) })
+    Ok(if found.is_empty() { Reply::NilArray } else { Reply::Keyed(found) })
 }
 
 fn find_starts(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

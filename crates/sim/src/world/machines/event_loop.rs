@@ -132,7 +132,7 @@ impl<B: Body> World<B> {
             Effect::Client(
                 Call::Run(_, objects, ..) | Call::Resume(_, objects, _) | Call::Host(_, _, objects),
             ) => price::RUN + objects.len() as f64 * price::OBJECT_IN_RUN,
-            Effect::Client(_) | Effect::Page(..) => price::ANSWER,
+            Effect::Client(_) | Effect::Page(..) | Effect::Letter(..) => price::ANSWER,
             Effect::Disk(..) => price::DISK_OP / 2.0,
             // A packet is paid for as it leaves.
             Effect::Send(..)
