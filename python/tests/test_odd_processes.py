@@ -28,9 +28,12 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 }
 """
 
+IS_LOST = pytest.mark.xfail(reason="only a new page counts as a use", raises=AssertionError, strict=False)
 
+
+@pytest.mark.parametrize("walk", ["snapshot", pytest.param("snapshot_of", marks=IS_LOST)])
 def test_a_snapshot_outlasts_a_loop_that_is_slow_and_never_pauses(
-    script: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    script: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, walk: str
 ) -> None:
     clock = str(tmp_path / "clock.so")
     subprocess.run(
@@ -43,14 +46,14 @@ def test_a_snapshot_outlasts_a_loop_that_is_slow_and_never_pauses(
         node.atomically(lambda tx: [tx.set(key, 1) for key in keys], writes=keys)
         clock = ctypes.CDLL(None)
         try:
-            for entry in node.snapshot("call:", int):
+            for entry in getattr(node, sys.argv[1])("call:", int):
                 clock.usleep(500)
                 clock.skip(19)
             print("complete")
         except Unavailable:
             print("ended")
     """
-    assert read_line(script(source)) == "complete"
+    assert read_line(script(source, walk)) == "complete"
 
 
 @pytest.mark.parametrize("target", ["work", "work_after_the_main_thread", "connect_after_the_main_thread"])

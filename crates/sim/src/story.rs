@@ -200,6 +200,8 @@ pub struct Txn {
     /// When it stops waiting for a change, and commits with no writes.
     waits_until: Option<Time>,
     wakes_after: Option<Duration>,
+    /// How many more of its runs are lost to the clock.
+    outdated_runs: u8,
     seen: BTreeMap<ObjectId, i64>,
     /// By all its runs.
     pub revealed: Vec<i64>,
@@ -277,6 +279,11 @@ impl Txn {
     /// While it waits, it is run again after so long, though nothing has changed.
     pub fn waking_after(self, span: Duration) -> Txn {
         Txn { wakes_after: Some(span), ..self }
+    }
+
+    /// So many of its runs end at once, as if a key had expired under them.
+    pub fn outdated(self, runs: u8) -> Txn {
+        Txn { outdated_runs: runs, ..self }
     }
 
     /// Panics unless it found the same in both, which it has read. That checks runs that are thrown away too.
@@ -414,6 +421,10 @@ impl Body for Txn {
     }
 
     fn run(&mut self, tx: &mut Tx) -> Result<(), Missing> {
+        if let Some(left) = self.outdated_runs.checked_sub(1) {
+            self.outdated_runs = left;
+            return tx.outdate();
+        }
         let mut writes = BTreeMap::new();
         for action in self.steps.clone() {
             match action {

@@ -3,6 +3,8 @@
 use crate::client::{Client, encode, strings};
 use crate::cluster::Cluster;
 use crate::nearly_full::{fill, limited};
+use harbor::config::{Role, User};
+use harbor_known_bugs::expect_failure;
 use std::time::Duration;
 
 #[test]
@@ -130,4 +132,53 @@ fn members_are_drawn_evenly_from_a_large_sorted_set() {
         seen.extend(drawn);
     }
     assert_eq!(seen.len(), 100);
+}
+
+#[test]
+fn bug_3136_a_watch_loop_whose_script_lists_keys_loses_8_times_at_most() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut rival) = (cluster.client(0), cluster.client(0));
+    let wins = |_| {
+        client.pipeline(&["WATCH berth", "GET berth"]);
+        rival.send(&encode(&["INCR", "berth"]));
+        // If the rival has not queued by then, the loop only ends early.
+        std::thread::sleep(Duration::from_millis(30));
+        let reply = client.exec(&["EVAL return#redis.call('keys','crane*') 0", "INCR berth"]);
+        rival.reply();
+        reply != "*-1"
+    };
+    let has_won = (0..9).any(wins);
+    expect_failure(3136, "it lost", || assert!(has_won, "it lost nine times"));
+}
+
+#[test]
+fn bug_3180_a_script_lists_its_keys_however_many_another_database_has() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut other, padding) = (cluster.client(0), cluster.client(0), "x".repeat(500_000));
+    client.ask("MSET berth:1 1 crane:1 1");
+    other.ask("SELECT 3");
+    (0..140).for_each(|number| assert_eq!(other.call(&["SET", &format!("{number}{padding}"), "1"]), "+OK"));
+    let script = "return {redis.call('keys', 'berth:*'), redis.call('keys', 'crane:*')}";
+    let reply = client.call(&["EVAL", script, "0"]);
+    expect_failure(3180, "too many keys", || assert_eq!(reply, r#"*[*["berth:1"], *["crane:1"]]"#));
+}
+
+#[test]
+fn bug_4202_a_user_who_may_only_write_cannot_end_a_view() {
+    let cluster = Cluster::start_with(1, |config, _| {
+        config.users = vec![User::new("clerk", "clerk-secret", Role::ReadWrite)];
+    });
+    let (mut client, view) = (cluster.client(0), || cluster.nodes[0].internal().view().unwrap().id);
+    assert_eq!(client.pipeline(&["AUTH clerk clerk-secret", "SELECT 1", "SET page stale"]), ["+OK"; 3]);
+    let before = view();
+    assert_eq!(client.ask("FLUSHDB"), "+OK");
+    expect_failure(4202, "ended the view", || assert_eq!(view(), before, "it has ended the view"));
+}
+
+#[test]
+fn bug_4214_a_long_range_is_removed_by_name_though_the_set_was_once_out_of_order() {
+    let (_cluster, mut client) = heavy_sorted_set();
+    assert_eq!(client.pipeline(&["ZADD charts -1 9999", "ZREM charts 9999"]), [":1", ":1"]);
+    let reply = client.ask("ZREMRANGEBYLEX charts - (3598");
+    expect_failure(4214, "limit", || assert_eq!(reply, ":3598"));
 }

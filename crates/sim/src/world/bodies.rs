@@ -61,6 +61,8 @@ enum Lack {
     Confirmation(Objects),
     /// For so long at most.
     Change(Option<Duration>),
+    /// A key that it has found alive has expired since.
+    Time,
 }
 
 impl Tx<'_> {
@@ -90,6 +92,11 @@ impl Tx<'_> {
     /// Ends the run. The next begins once something that this one has read is different, or after `at_most`.
     pub fn retry(&self, at_most: Option<Duration>) -> Result<(), Missing> {
         Err(Missing(Lack::Change(at_most)))
+    }
+
+    /// Ends the run, as the expiry of a key that it has read does.
+    pub fn outdate(&self) -> Result<(), Missing> {
+        Err(Missing(Lack::Time))
     }
 
     /// The world's time at the start of this play.
@@ -363,6 +370,7 @@ impl<B: Body> Open<B> {
         let (next, step) = match result {
             Ok(()) => (RunState::Finished, Step::Finished { read, writes }),
             Err(Missing(Lack::Change(at_most))) => (RunState::Working, Step::Wait { read, at_most }),
+            Err(Missing(Lack::Time)) => (RunState::Working, Step::Outdated),
             Err(Missing(Lack::Object(want))) => {
                 let waiting = RunState::Waiting(seen(objects), Some(want.object));
                 let wants = Wants::from_elem(want, 1);

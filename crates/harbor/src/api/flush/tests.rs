@@ -1,3 +1,5 @@
+mod open_bugs;
+
 use super::*;
 
 fn with_keys() -> (Harbor, tempfile::TempDir) {

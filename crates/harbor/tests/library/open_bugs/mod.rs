@@ -1,8 +1,10 @@
 //! Promises of the library that testers once found broken.
 
+mod forks;
 mod guests;
 mod memory;
 mod names;
+mod time_limits;
 
 use crate::guests::with_guest_ports;
 use crate::{Cluster, TIMEOUT, add, eventually};

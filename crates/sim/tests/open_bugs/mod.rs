@@ -1,14 +1,37 @@
 //! Promises about locks, sick links and backlogs that are not kept yet. Each test is expected to fail.
 
+mod backlogs;
+mod older;
+mod rebuilds;
+mod spreading;
+mod standstills;
+mod views;
+
+use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId, Settings};
 use harbor_known_bugs::expect_failure;
 use harbor_sim::experiment::{setup_for, simulate};
-use harbor_sim::{MachineModel, Outcome, Setup, Story, ms, txn};
+use harbor_sim::{MachineModel, Outcome, Setup, Story, Txn, ms, txn};
 use harbor_workload::Workload;
 use rayon::prelude::*;
+use std::time::Duration;
 
 fn story(change: impl FnOnce(&mut Settings)) -> Story {
     Story::with(Setup::new(3).with(change))
+}
+
+/// How long it takes to commit.
+fn time_of(story: &mut Story, node: NodeId, body: Txn) -> Duration {
+    let ended = story.commit(node, body);
+    ended.ended_at - ended.submitted_at
+}
+
+/// Gives the feed an order, which takes a planned change of view.
+fn ask_for_view(story: &mut Story) {
+    let view = story.view();
+    let mut policy = view.feed.policy.clone();
+    policy.keep_ms += 1;
+    story.command(view.root, Command::Feed(view.feed.revision + 1, policy));
 }
 
 #[test]
