@@ -1813,3 +1813,31 @@ The ids are those of [the list](promises-list.md). *Held* means only that no run
 [Bug 1557](bugs/1557-disks-that-look-sound.md) also limits B1 and B10, where disks are put back in a way that no design can notice.
 
 **Not tried by this check:** over 48 processes, the main job's rate, several machines, data of over 500 MiB, power cuts beyond the reproductions, and a salvage.
+
+## At 4d2deb90, before the next round's fixes
+Three testers read the code and then aimed at it, with unchanged programs as separate processes. **They found 16 new bugs:** 6 in the core, 3 in bodies over collections, and 7 in the operator's tools.
+The first of them also recorded histories. Those had **no lost write, stale read, double effect or lost wake-up,** and the core's six bugs are all stalls.
+
+There were 27 runs of 3 to 20 nodes, with 930,865 commits, 181 faults and 384 views. The clients were Rust and Python members and guests, and Redis connections.
+
+| Faults | How many |
+|---|--:|
+| Under a flood of requests. Only 5 found any in the lobby | 42 |
+| A home and its standby lost, on slow disks | 33 |
+| A second process under a node's id | 29 |
+| Handovers and orders to the feed, most with a second fault | 26 |
+| Crash loops, with 525 restarts in all | 19 |
+| Flushes, backups, kills of every node, and others | 32 |
+
+In one run two Redis workers hung, on connections to machines that had been replaced with no reset. That was the harness, which then got TCP keepalive, and the run's history had no anomaly. The checker caught all 16 mistakes that were planted in two of the records.
+
+| Promises | Verdict |
+|---|---|
+| Durability, one order, exactly one effect, and honest errors | Held in these histories. 17,744 writes with no certain answer were each applied once, and none of 202,449 that missed a deadline was |
+| Waiting, deadlines, tokens, snapshots, scans, procedures, flushes and backups | Held in these histories |
+| The death of a guest or a plain member pauses nobody else, and a handover only briefly | **Broken** by [4110](bugs/4110-standstill-outlives-its-asker.md). Otherwise 13,304 guests died with no goodbye, and each one's write counted once |
+| In a rebuild, only those wait who want the lost shard | **Broken** by [4111](bugs/4111-missed-deadlines-keep-their-places.md), [4112](bugs/4112-new-guest-waits-for-the-markers-shard.md), [4113](bugs/4113-reservations-pass-a-rebuild.md) and [4115](bugs/4115-standstill-waits-for-a-rebuild.md). Every rebuild ended by itself, with the right data |
+| A node that can commit says that it is ready, and its subscribers miss nothing | **Broken** by [4114](bugs/4114-long-rebuild-makes-all-unready.md) |
+| The bounds on retries and on overtaking; reads of any size; streams, tables and the feed's completeness | **Broken** by bugs that were known, though these histories did not meet them. Away from a fault, no call had over 6 retries |
+
+**Not tried by these histories:** TLS, wrong clocks, changes of members, real power cuts, and most promises of the operator's tools, of security and of speed.
