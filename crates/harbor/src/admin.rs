@@ -179,7 +179,11 @@ impl<'a> Admin<'a> {
 
     /// Has the cluster keep no more changes for [`Admin::follow_backup`]. One that still runs fails.
     pub fn stop_following(self) -> Result<()> {
-        policy::change(self.0, |policy| policy.keeps_patches = false).map(drop)
+        let stop = |policy: &mut Policy| {
+            policy.keeps_patches = false;
+            policy.interrupted_backups.clear();
+        };
+        policy::change(self.0, stop).map(drop)
     }
 
     /// Saves the tables that this node has in memory to a new file, for a [`salvage`](crate::salvage). It needs no other

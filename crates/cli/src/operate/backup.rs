@@ -2,17 +2,24 @@
 
 use super::{Dir, show};
 use anyhow::{Context, Result, ensure};
+use futures_util::future::{Either, select};
 use harbor::backup::{Archive, Contents, Excerpt, Following, FollowingNews, RestoreMode, RestorePoint};
 use harbor_admin::backup;
 use harbor_admin::feed::{self, FeedOrder};
 use harbor_admin::following::SaveProgress;
 use harbor_admin::words::{count, parse_key};
-use harbor_admin::{following, progress};
+use harbor_admin::{Client, following, progress};
 use indicatif::HumanBytes;
 use std::io::Write;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How long a backup that is told to end tries to tell the cluster.
+const LAST_WORD: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -73,7 +80,8 @@ pub fn save(args: BackupArgs) -> Result<()> {
     let cluster = super::open(&args.dir)?;
     let Some(file) = &args.file else {
         let order = FeedOrder { keeps_patches: Some(false), ..FeedOrder::default() };
-        cluster.block_on(feed::order(cluster.client(), &order))?;
+        let policy = cluster.block_on(feed::order(cluster.client(), &order))?;
+        cluster.block_on(end_leases(cluster.client(), policy.interrupted_backups))?;
         return show("The cluster keeps no more changes for backups.");
     };
     if args.follow {
@@ -83,7 +91,16 @@ pub fn save(args: BackupArgs) -> Result<()> {
         return follow(&args.dir, file, how);
     }
     let bar = progress::bytes("backing up", None);
+    let (client, leases) = (cluster.client(), Arc::new(Mutex::new(Vec::new())));
     let show = move |progress: SaveProgress| match progress {
+        SaveProgress::Leasing(id) => {
+            let mut held = leases.lock().expect("nobody panics with it");
+            if held.is_empty() {
+                // If that fails, the cluster ends them after a while, as it does after a kill.
+                _ = end_leases_at_signal(client.clone(), leases.clone());
+            }
+            held.push(id);
+        }
         SaveProgress::Received(bytes) => bar.inc(bytes),
         SaveProgress::StartingOver(why) => {
             bar.suspend(|| eprintln!("Starting over: {why}."));
@@ -93,6 +110,32 @@ pub fn save(args: BackupArgs) -> Result<()> {
     let saved = following::save(cluster.client(), file, show);
     let contents = saved.context("no backup was taken, and nothing was replaced")?;
     println!("Saved {} to {}.", describe(contents), file.display());
+    Ok(())
+}
+
+async fn end_leases(client: &Client, leases: impl IntoIterator<Item = u64>) -> Result<()> {
+    for lease in leases {
+        feed::order(client, &FeedOrder { leases: (Some(lease), None), ..FeedOrder::default() }).await?;
+    }
+    Ok(())
+}
+
+/// And then the process. Or else the cluster would go on keeping every write for a backup that has gone.
+fn end_leases_at_signal(client: Client, leases: Arc<Mutex<Vec<u64>>>) -> Result<()> {
+    let runtime = harbor_admin::runtime()?;
+    let entered = runtime.enter();
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    drop(entered);
+    let ending = async move {
+        let code = match select(pin!(interrupt.recv()), pin!(terminate.recv())).await {
+            Either::Left(_) => 130,
+            Either::Right(_) => 143,
+        };
+        let leases = leases.lock().expect("nobody panics with it").clone();
+        _ = tokio::time::timeout(LAST_WORD, end_leases(&client, leases)).await;
+        std::process::exit(code)
+    };
+    std::thread::spawn(move || runtime.block_on(ending));
     Ok(())
 }
 

@@ -15,6 +15,7 @@ pub(crate) struct LocalNode {
     pub runtime: Arc<Runtime>,
     pub capacity: Arc<Capacity>,
     pub restore_check: Arc<RestoreCheck>,
+    pub leases_seen: crate::backup::archive::instalments::LeasesSeen,
     pub stamper: Stamper,
     pub is_halted: AtomicBool,
     /// How many flushes it is working on. Between its steps, a flush has no open transaction.
@@ -44,6 +45,7 @@ impl LocalNode {
             runtime,
             capacity,
             restore_check,
+            leases_seen: Default::default(),
             stamper,
             is_halted: AtomicBool::new(false),
             flushes: AtomicUsize::new(0),

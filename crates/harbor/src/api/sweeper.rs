@@ -117,9 +117,9 @@ impl Sweeper {
 
     fn run(mut self) {
         self.harbor.sight_earlier_boots();
-        let (mut pause, began) = (Duration::ZERO, std::time::Instant::now());
+        let mut pause = Duration::ZERO;
         while self.stand_by(pause) {
-            self.harbor.end_stale_leases(&self.view, began.elapsed());
+            self.harbor.end_stale_leases(&self.view, std::time::Instant::now());
             pause = self.sweep_page().unwrap_or(PAUSE_AFTER_PASS);
         }
     }

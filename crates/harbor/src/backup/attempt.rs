@@ -63,7 +63,7 @@ pub enum Obstacle {
 fn refuse_in_guest(harbor: &Harbor) -> Result<()> {
     if harbor.node().guest.is_some() {
         return Err(Error::Config(
-            "a guest cannot restore a backup; use `harbor restore`, or a member".into(),
+            "a guest cannot restore a backup, or abort that; use `harbor restore`, or a member".into(),
         ));
     }
     Ok(())
@@ -73,7 +73,7 @@ fn refuse_in_guest(harbor: &Harbor) -> Result<()> {
 pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, mode: RestoreMode) -> Result<Option<Obstacle>> {
     refuse_in_guest(harbor)?;
     harbor.runtime().view().ok_or(Failure::Unavailable)?;
-    let lack = match lack_of_memory(harbor, contents.bytes) {
+    let lack = match lack_of_memory(harbor, contents.bytes.saturating_add(contents.overhead)) {
         // It did fit when it began, and clients are shut out until it ends.
         Some(_) if unfinished(harbor)? == Some(contents.id) => None,
         lack => lack,
@@ -94,6 +94,7 @@ pub(crate) fn unfinished(harbor: &Harbor) -> Result<Option<u64>> {
 
 /// Lets clients in to what an unfinished restore has written. Returns whether there was one.
 pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
+    refuse_in_guest(harbor)?;
     let stopped = Marker::transaction(harbor, Mode::Write).run(move |tx| {
         let found = read_marker(tx)?;
         let met_a_restore = order.take(tx, found.is_some())?.met_a_restore;

@@ -298,6 +298,17 @@ mod tests {
     }
 
     #[test]
+    fn bug_4125_scripts_are_flushed_during_the_restore_of_a_prefix() {
+        let (node, [job, _], only, _dir) = after_a_job();
+        Restore::new(&node, 1).begin_within(only(&job).subject(), RestoreMode::Overwrite).unwrap();
+        harbor_known_bugs::expect_failure(4125, "Restoring", || {
+            node.internal()
+                .flush(crate::api::flush::Flushed::Scripts, &crate::Cancel::new(), || Ok(()))
+                .unwrap();
+        });
+    }
+
+    #[test]
     fn bug_3170_the_restore_of_a_prefix_counts_the_keys_that_it_has_kept_there() {
         let (node, [job, _], only, _dir) = after_a_job();
         assert_eq!(restore_excerpt(&node, &only(&job), RestoreMode::Overwrite).unwrap().kept_keys, 1);

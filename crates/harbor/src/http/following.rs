@@ -22,13 +22,12 @@ struct Remote<'a> {
     client: &'a Client,
     /// The one that has last answered.
     node: Mutex<Option<NodeId>>,
-    /// It is told of the bytes of backups as they come.
-    received: &'a (dyn Fn(u64) + Sync),
+    progress: &'a (dyn Fn(SaveProgress) + Sync),
 }
 
 impl<'a> Remote<'a> {
-    fn new(client: &'a Client, received: &'a (dyn Fn(u64) + Sync)) -> Remote<'a> {
-        Remote { client, node: Mutex::default(), received }
+    fn new(client: &'a Client, progress: &'a (dyn Fn(SaveProgress) + Sync)) -> Remote<'a> {
+        Remote { client, node: Mutex::default(), progress }
     }
 }
 
@@ -47,6 +46,8 @@ pub enum SaveProgress<'a> {
     Received(u64),
     /// For this reason.
     StartingOver(&'a str),
+    /// It is about to have the cluster keep patches, under this id among the policy's interrupted backups.
+    Leasing(u64),
 }
 
 /// As [`Admin::save_backup`](crate::Admin::save_backup). It blocks.
@@ -57,8 +58,7 @@ pub fn save(
 ) -> anyhow::Result<Contents> {
     // A short wait: more likely than not, the cluster is simply down.
     crate::http::runtime()?.block_on(await_serving_node(client, TIMEOUT / 6))?;
-    let received = |bytes| progress(SaveProgress::Received(bytes));
-    let cluster = Remote::new(client, &received);
+    let cluster = Remote::new(client, &progress);
     Ok(crate::backup::archive::instalments::save(&cluster, file, |why| {
         progress(SaveProgress::StartingOver(why))
     })?)
@@ -90,11 +90,12 @@ impl Followed for Remote<'_> {
         sink: &mut dyn FnMut(&[u8]) -> crate::Result<()>,
     ) -> crate::Result<()> {
         run(backup::download(self.client, first, |bytes| {
-            sink(bytes).map(|()| (self.received)(bytes.len() as u64))
+            sink(bytes).map(|()| (self.progress)(SaveProgress::Received(bytes.len() as u64)))
         }))
     }
 
     fn swap_lease(&self, old: Option<u64>, new: Option<u64>) -> crate::Result<()> {
+        new.inspect(|&id| (self.progress)(SaveProgress::Leasing(id)));
         let order = crate::http::feed::FeedOrder { leases: (old, new), ..Default::default() };
         run(crate::http::feed::order(self.client, &order)).map(drop)
     }

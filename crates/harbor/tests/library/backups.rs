@@ -204,6 +204,20 @@ fn a_restore_that_has_begun_may_go_on_though_there_is_less_room_now() {
 }
 
 #[test]
+fn bug_4121_a_backup_of_short_keys_is_weighed_as_the_memory_limit_counts_them() {
+    let (old, new) = (one_node(), Cluster::start(1, |config, _| config.settings.memory_limit_mb = Some(1)));
+    for first in (0..60_000).step_by(5000) {
+        let keys = Vec::from_iter((first..first + 5000).map(|number| format!("seen:{number:07}")));
+        let write = old.nodes[0].transaction().writes(&keys);
+        write.run(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, "1"))).unwrap();
+    }
+    let file = old.dir.path().join("backup");
+    assert!(old.nodes[0].admin().save_backup(&file).unwrap().bytes < 1 << 20);
+    let refusal = new.nodes[0].admin().restore_backup(&file, false).unwrap_err();
+    assert!(refusal.to_string().contains("memory_limit_mb"), "{refusal}");
+}
+
+#[test]
 fn the_scripts_and_tokens_of_redis_do_not_count_as_keys() {
     let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
     let (node, file) = (&cluster.nodes[0], dir.path().join("backup"));

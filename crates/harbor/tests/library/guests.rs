@@ -143,6 +143,7 @@ fn a_restore_shuts_guests_out() {
     let guest = Harbor::connect(&url(&cluster.config)).unwrap();
     assert_eq!(read(&guest, "crane"), None);
     assert!(matches!(guest.admin().restore(1).begin(), Err(Error::Config(_))));
+    assert!(matches!(guest.admin().abort_restore(), Err(Error::Config(_))));
     let restore = cluster.nodes[0].admin().restore(1);
     restore.begin().unwrap();
     assert!(matches!(guest.atomically(|tx| add(tx, "crane", 1)), Err(Error::Restoring)));

@@ -18,6 +18,8 @@ use crate::feed::{Position, policy};
 use harbor_core::ObjectId;
 use harbor_core::feed::{FeedPage, NotedCommit};
 use harbor_core::views::View;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::AsRawFd;
@@ -25,9 +27,12 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-/// The root ends the leases that it finds in a view of this age: their backups have been killed.
+/// The root ends the leases that it has known of for so long: their backups have been killed.
 const LEASE_TERM: Duration = Duration::from_mins(20);
 const CANNOT_KEEP: &str = "cannot keep a backup's instalments beside its file";
+
+/// When this node, as the root, first saw each lease. That outlasts views, of which each flush begins one.
+pub(crate) type LeasesSeen = Mutex<BTreeMap<u64, Instant>>;
 
 /// While it is held, the cluster keeps patches.
 struct PatchLease<'a> {
@@ -44,11 +49,15 @@ struct Instalment {
 }
 
 impl Harbor {
-    /// For the root of a view that has lasted so long. A backup that lives renews its lease, which ends the view.
-    pub(crate) fn end_stale_leases(&self, view: &View, lasted: Duration) {
-        let leases = &view.feed.policy.interrupted_backups;
-        if !leases.is_empty() && lasted > LEASE_TERM {
-            _ = policy::change(self, |it| it.interrupted_backups.retain(|id| !leases.contains(id)));
+    /// For the root. A backup that lives takes a new lease in time.
+    pub(crate) fn end_stale_leases(&self, view: &View, now: Instant) {
+        let (leases, mut seen) = (&view.feed.policy.interrupted_backups, self.node().leases_seen.lock());
+        seen.retain(|id, _| leases.contains(id));
+        let stale =
+            Vec::from_iter(leases.iter().filter(|&&id| now - *seen.entry(id).or_insert(now) > LEASE_TERM));
+        drop(seen);
+        if !stale.is_empty() {
+            _ = policy::change(self, |it| it.interrupted_backups.retain(|id| !stale.contains(&id)));
         }
     }
 }
@@ -332,14 +341,23 @@ mod tests {
     #[test]
     fn a_backup_that_is_interrupted_again_and_again_has_the_state_of_its_last_instalment() {
         let (node, _dir) = back_up_restless(|_, _| {});
-        let has_patches = || node.admin().feed_policy().unwrap().has_patches();
-        assert!(!has_patches());
+        assert!(!node.admin().feed_policy().unwrap().has_patches());
+    }
 
+    #[test]
+    fn bug_4122_a_killed_backups_lease_ends_however_often_the_view_changes_or_when_the_operator_says() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Harbor::open(dir.path()).unwrap();
+        let has_patches = || node.admin().feed_policy().unwrap().has_patches();
         node.swap_lease(None, Some(7)).unwrap();
-        for (lasted, keeps_them) in [(LEASE_TERM, true), (2 * LEASE_TERM, false)] {
-            node.end_stale_leases(&node.runtime().view().unwrap(), lasted);
+        for (lasted, keeps_them) in [(Duration::ZERO, true), (LEASE_TERM / 2, true), (2 * LEASE_TERM, false)]
+        {
+            node.internal().flush(Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
+            node.end_stale_leases(&node.runtime().view().unwrap(), Instant::now() + lasted);
             assert_eq!(has_patches(), keeps_them);
         }
+        node.swap_lease(None, Some(8)).and_then(|()| node.admin().stop_following()).unwrap();
+        assert!(!has_patches());
     }
 
     /// Only its first download breaks off, but it never has the patches.

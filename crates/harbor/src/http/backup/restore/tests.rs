@@ -4,7 +4,7 @@ use super::*;
 use crate::Format;
 use std::cell::Cell;
 
-const CONTENTS: Contents = Contents { format: Format::NEWEST, keys: 0, bytes: 0, id: 7 };
+const CONTENTS: Contents = Contents { format: Format::NEWEST, keys: 0, bytes: 0, overhead: 0, id: 7 };
 
 fn take(node: &Harbor, request: &[u8]) -> StepOutcome {
     postcard::from_bytes(&take_step(node, request).unwrap()).unwrap()
