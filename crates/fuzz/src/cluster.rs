@@ -169,7 +169,7 @@ fn operate(disk: &mut Disk, file: File, op: Op) -> Vec<u8> {
         bytes.resize(bytes.len().max(len), 0);
     };
     match op {
-        Op::Allocate { len } => grown(len as usize),
+        Op::Allocate { len } | Op::Reserve { len } => grown(len as usize),
         Op::Keep { .. } | Op::Adopt(_) | Op::Survey { .. } | Op::ReadStore { .. } => {
             unreachable!("it has no store")
         }

@@ -160,7 +160,7 @@ pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
             format!(
                 "disk space is running out on {}, {}",
                 nodes(short.clone()),
-                if *refuses { "so writes are refused" } else { "and a node stops if its disk fills" }
+                if *refuses { "so writes are refused" } else { "and a node whose disk fills counts as down" }
             ),
             "Delete keys, or make room there, but delete nothing in a data directory.".into(),
         ),

@@ -68,6 +68,19 @@ fn the_log_stays_within_its_budget_under_wear() {
     (0..150).into_par_iter().for_each(|seed| random::wear(seed, |_| {}));
 }
 
+/// `HARBOR_SEEDS=A..B` runs others.
+#[test]
+fn no_node_stops_on_disks_of_two_to_four_shares() {
+    let seeds = std::env::var("HARBOR_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
+    let failed: Vec<_> = seeds.filter_map(|seed| random::crowd_disks(seed, |_| {}).err()).collect();
+    for random::Failed { seed, place, message, circumstances, .. } in &failed {
+        println!("seed {seed}: {circumstances}\n{place}: {message}");
+    }
+    assert!(failed.is_empty(), "{} seeds failed", failed.len());
+}
+
 #[test]
 fn no_wake_up_is_lost_under_random_faults() {
     all_pass(400, Skew::Waiting);

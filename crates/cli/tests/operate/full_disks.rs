@@ -35,6 +35,24 @@ fn a_cluster_whose_disks_are_full_can_be_flushed() {
 }
 
 #[test]
+fn a_node_whose_disk_fills_says_so_and_comes_back_once_there_is_room() {
+    let Some(disks) = VolatileDisks::new(3) else { return };
+    let cluster = cluster_on(&disks, 3);
+    let status = || String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+    fill(disks.mount_point(2));
+    let mut numbers = 0..;
+    eventually(|| {
+        for number in numbers.by_ref().take(5) {
+            _ = cluster.redis::<()>(0, &format!("SET berth:{number} {}", "x".repeat(100_000)));
+        }
+        expect(status().contains("the disk is full"), status)
+    });
+    fs::remove_file(disks.mount_point(2).join("ballast")).unwrap();
+    cluster.wait_until_healthy();
+    cluster.redis::<()>(2, "SET crane idle").unwrap();
+}
+
+#[test]
 fn a_restore_that_full_disks_refuse_can_be_given_up() {
     let Some(disks) = VolatileDisks::new(1) else { return };
     let node = Harbor::open(disks.mount_point(0).join("data")).unwrap();
@@ -88,7 +106,7 @@ fn nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_oth
 }
 
 #[test]
-fn an_upgrade_waits_for_room_for_all_nodes_that_share_a_disk_unseen() {
+fn bug_1976_an_upgrade_waits_for_room_for_all_nodes_that_share_a_disk_unseen() {
     let (cluster, _) = Cluster::old("29-seven");
     let Some(disks) = VolatileDisks::new(1) else { return };
     let (disk, mut held) = (disks.mount_point(0), 0);
@@ -107,5 +125,5 @@ fn an_upgrade_waits_for_room_for_all_nodes_that_share_a_disk_unseen() {
     let status = || String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
     let waits = || nodes.iter().any(Result::is_err) || status().contains("of free disk space");
     eventually(|| expect(waits() || cluster.redis::<u64>(2, "DBSIZE").is_ok(), status));
-    harbor_known_bugs::expect_failure(1976, "went ahead", || assert!(waits(), "the upgrade went ahead"));
+    assert!(waits(), "the upgrade went ahead");
 }

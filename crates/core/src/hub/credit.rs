@@ -91,7 +91,7 @@ impl RoomCredit {
         });
         let mut memory = room.memory;
         if room.disks_are_full && held_from.is_none() {
-            memory.level = Fullness::DisksFull;
+            memory.level = memory.level.max(Fullness::DisksFull);
         }
         if !memory.is_full() {
             self.unawares = 0;

@@ -25,21 +25,26 @@ struct Appointment {
     hub: NodeId,
     tenure: Tenure,
     dismissed: Vec<(Tenure, Epoch)>,
+    expects_packs: bool,
 }
 
 impl Log {
     pub(super) fn obey(&mut self, cx: &mut Context, hub: NodeId, order: ToKeeper) {
         let keeper = self.keeper.as_mut().filter(|keeper| keeper.tenure == order.tenure());
         match (order, keeper) {
-            (ToKeeper::Appoint(tenure, dismissed), _) => {
+            (ToKeeper::Appoint { tenure, dismissed, expects_packs }, _) => {
                 self.dismiss_keeper();
-                self.candidacy.early = cx.store.map(|_| Appointment { hub, tenure, dismissed });
+                self.candidacy.early =
+                    cx.store.map(|_| Appointment { hub, tenure, dismissed, expects_packs });
                 self.take_up_keeping(cx);
             }
             (ToKeeper::Pack(tenure, pack), keeper) => {
                 if !keeper.is_some_and(|keeper| keeper.push(pack)) {
-                    cx.send(hub, ToFanout::Resigned(tenure));
+                    cx.send(hub, ToFanout::Resigned { tenure, lacks_room: false });
                 }
+            }
+            (ToKeeper::Trim { progress, is_short_of_room, .. }, keeper) => {
+                keeper.into_iter().for_each(|it| it.trim(progress, is_short_of_room))
             }
             (ToKeeper::Dismiss(_), Some(_)) => self.dismiss_keeper(),
             (ToKeeper::Dismiss(tenure), None) => _ = self.candidacy.early.take_if(|it| it.tenure == tenure),
@@ -49,11 +54,12 @@ impl Log {
     /// If it has been appointed, and the view is live.
     pub(super) fn take_up_keeping(&mut self, cx: &mut Context) {
         let Some(point) = self.server.recovery_point() else { return };
-        if let Some(Appointment { hub, tenure, dismissed }) =
+        if let Some(Appointment { hub, tenure, dismissed, expects_packs }) =
             self.candidacy.early.take_if(|it| it.tenure.view == point.history.tag().view)
         {
             let spares = std::mem::take(&mut self.candidacy.spares);
-            self.keeper = Some(Box::new(Keeper::new(cx, hub, tenure, dismissed, point, spares)));
+            self.keeper =
+                Some(Box::new(Keeper::new(cx, hub, tenure, dismissed, point, spares, expects_packs)));
         }
     }
 

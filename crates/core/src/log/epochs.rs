@@ -168,7 +168,8 @@ impl Epochs {
                 return Time::NEVER;
             }
             let (epochs, most) = ((log.applied(), self.open), (self.full_bytes / 64).clamp(2, 1024));
-            let writes = self.retention.look(cx, &self.view, log.own_shards(), epochs, most);
+            let room = log.room_for_tables();
+            let writes = self.retention.look(cx, &self.view, log.own_shards(), epochs, most, room);
             writes.into_iter().for_each(|(object, value)| self.append(object, 0, value));
         }
         self.retention.next_look()
@@ -267,6 +268,7 @@ impl Epochs {
         }
         match &cx.outbox.pace {
             _ if self.is_full() => cx.now,
+            _ if log.has_spent_disks() && !self.has_writes() => Time::NEVER,
             pace if pace.is_in_step() => pace.steps.nearest_exchange(self.next_close).max(pace.next_exchange),
             _ => self.next_close,
         }

@@ -18,8 +18,8 @@ pub(super) struct HubLink {
     pub hub: NodeId,
     pub live: bool,
     pub greeted: bool,
-    /// Since the last hello: whether the hub has been told of this member's store, and what of its bookmark.
-    has_named_store: bool,
+    /// Since the last hello: what the hub has been told of this member's wish for a seat in its store, and of its bookmark.
+    wants_seat: Option<bool>,
     bookmarked: Option<(Tenure, Epoch)>,
     /// A tenure in this view for which the member has files. It says so once.
     prepared: Option<Tenure>,
@@ -51,7 +51,7 @@ impl HubLink {
             hub,
             live: false,
             greeted: false,
-            has_named_store: false,
+            wants_seat: None,
             bookmarked: None,
             prepared: prepared.filter(|tenure| tenure.view == view.id),
             repeat_at: cx.now,
@@ -71,18 +71,19 @@ impl HubLink {
 
     /// A hello makes the hub forget the member's store, and what it lacks.
     pub fn note_greeting(&mut self, store: &mut FragmentStore) {
-        (self.has_named_store, self.bookmarked) = (false, None);
+        (self.wants_seat, self.bookmarked) = (None, None);
         (self.lack, self.repair) = (None, Repair::Idle);
         self.marking.note_greeting();
         store.set_offer(None);
     }
 
-    /// In a pair a member marks only what the other has, so there is no store for that.
+    /// In a pair a member marks only what the other has, so it takes no seat. Its store needs a keeper all the same, who frees
+    /// the files of earlier ones.
     pub fn join_store(&mut self, cx: &mut Context, store: &mut FragmentStore) {
-        let Some(id) = cx.store.filter(|_| self.greeted && self.members > 2) else { return };
-        if !self.has_named_store && store.has_room_for_bookmark() {
-            self.has_named_store = true;
-            cx.send(self.hub, ToFanout::InStore(id, self.prepared.take()));
+        let Some(id) = cx.store.filter(|_| self.greeted) else { return };
+        let wants_seat = self.members > 2 && store.has_room_for_bookmark();
+        if self.wants_seat.replace(wants_seat) != Some(wants_seat) {
+            cx.send(self.hub, ToFanout::InStore { store: id, prepared: self.prepared.take(), wants_seat });
         }
         if self.live
             && let Some((tenure, epoch)) = store.join(cx).filter(|&news| Some(news) != self.bookmarked)
@@ -173,7 +174,8 @@ impl HubLink {
     pub fn tell_room(&mut self, cx: &mut Context, store: &mut FragmentStore) {
         if self.greeted
             && self.live
-            && let Some(room) = self.meter.news(cx, store)
+            && let Some(room) =
+                self.meter.news(cx, store, self.wants_seat == Some(true) || self.bookmarked.is_some())
         {
             cx.send(self.hub, room);
         }

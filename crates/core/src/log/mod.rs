@@ -46,7 +46,7 @@ pub(crate) use epochs::Epochs;
 pub(crate) use space::Room;
 
 use crate::context::Context;
-use crate::types::disk::{File, OpId};
+use crate::types::disk::{File, NO_ROOM, OpId};
 use crate::types::inspect::{DiskAtRest, Holdings, LogStatus};
 use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
@@ -143,10 +143,14 @@ impl Log {
         self.lack_of_room.take_if(|(refused, _)| refused.changes_members() && members_are_settled());
     }
 
-    /// When each began, if it is under way: a write, a read that is waited for, and a keeper's write.
+    /// When each began, if it is under way: a write or the wait for room, a read that is waited for, and a keeper's write.
     pub fn operations_began(&self, cx: &Context) -> [Option<Time>; 3] {
         let pack = self.old_packs.first().copied().or_else(|| self.keeper.as_ref()?.write_under_way());
-        [cx.sync_timer.began(), self.server.read_began(), pack.map(|(_, began)| began)]
+        [
+            self.server.store().is_full_since().or(cx.sync_timer.began()),
+            self.server.read_began(),
+            pack.map(|(_, began)| began),
+        ]
     }
 
     pub fn is_loading(&self) -> bool {
@@ -282,13 +286,17 @@ impl Log {
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.server.disk_done(cx, op, &data);
         self.old_packs.retain(|&(pack, _)| pack != op);
-        self.keeper.iter_mut().for_each(|keeper| keeper.disk_done(cx, op, &data));
+        let Some(keeper) = &mut self.keeper else { return };
+        if data == [NO_ROOM] && keeper.write_under_way().is_some_and(|(write, _)| write == op) {
+            self.server.store_mut().make_room_for_keeper(cx);
+        }
+        keeper.disk_done(cx, op, &data);
     }
 
     /// Called after every batch of inputs, so it must be cheap. Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
         self.keeper.iter_mut().for_each(|keeper| keeper.tick(cx));
-        self.server.note_keepers_spare(self.keeper.as_ref().map_or(0, |keeper| keeper.spare_bytes()));
+        self.server.store_mut().keepers_spare = self.keeper.as_ref().map_or(0, |keeper| keeper.spare_bytes());
         let mut wake = self.server.tick(cx, &self.replicas);
         let Some(LogRoles { view, live, coordinator, writer, standby, scans }) = &mut self.roles else {
             return wake;
@@ -332,33 +340,14 @@ impl Log {
     /// On a hub: whether the log wants another epoch for its own upkeep, though no transaction does.
     pub fn wants_epoch(&self) -> bool {
         let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return false };
-        writer.wants_epoch() || writer.epochs().is_some_and(|epochs| roles.scans.wants_epoch(epochs.closed))
+        let for_scans = || writer.epochs().is_some_and(|epochs| roles.scans.wants_epoch(epochs.closed));
+        writer.wants_epoch() || for_scans() && !self.has_spent_disks()
     }
 
     /// On a hub: how many members answer, and have caught up.
     pub fn sound_members(&self) -> usize {
         let cluster = self.writer().map(|writer| writer.fanout.cluster()).unwrap_or_default();
         cluster.answering.saturating_sub(cluster.needy).into()
-    }
-
-    /// On a hub: how full the homes and the disks are.
-    pub fn room(&self, cx: &Context) -> Room {
-        let (roles, writer) = self.roles.as_ref().zip(self.writer()).expect("a hub has a writer");
-        Room::new(
-            cx,
-            &roles.view,
-            writer.fanout.cluster(),
-            cx.now < writer.expects_members_until,
-            writer.bloated,
-        )
-    }
-
-    /// On a hub: until when it is open whether the disks are full, since members with room may be about to say hello.
-    pub fn fullness_is_open_until(&self, now: Time) -> Option<Time> {
-        let writer = self.writer().filter(|writer| now < writer.expects_members_until)?;
-        let (cluster, members) = (writer.fanout.cluster(), self.roles.as_ref()?.view.members.len());
-        let [now, at_best] = [cluster, cluster.at_best(members)].map(|it| it.fullness_of_disks(members));
-        (at_best < now).then_some(writer.expects_members_until)
     }
 
     /// On a hub: the shards that were still being rebuilt, when it last heard.
@@ -414,6 +403,7 @@ impl Log {
             damaged_batches: store.damaged_batches(),
             objects,
             object_bytes,
+            is_full: store.is_full_since().is_some(),
             trouble: self
                 .roles
                 .as_ref()

@@ -6,6 +6,7 @@ use super::home::{Home, checkpoint};
 use super::reads::Questions;
 use super::recovery::{Headway, Loader};
 use super::replica::{Replica, Replicas};
+use super::space::Upkeep;
 use super::store::FragmentStore;
 use super::{batch_bytes, standby};
 use crate::context::Context;
@@ -36,9 +37,9 @@ pub(super) struct LogWriter {
     /// Whether the last epoch halved the tables. It takes another epoch to tell all homes, and so let the log
     /// shrink.
     shrunk: bool,
-    pub bloated: bool,
-    /// Whether there is no room for a checkpoint, so that epochs for its sake would only take more.
-    cannot_trim: bool,
+    pub upkeep: Upkeep,
+    /// Whether no more epochs may be closed, since the last room is needed for when the log can be trimmed again.
+    pub has_spent_disks: bool,
     /// Of the view, once it is live.
     first_epoch: Epoch,
     /// The most that the log has taken in this view. A member that has missed a trim may still hold as much.
@@ -79,8 +80,8 @@ impl LogWriter {
             applied: Epoch(0),
             bytes: 0,
             shrunk: false,
-            bloated: false,
-            cannot_trim: false,
+            upkeep: Upkeep::Usual,
+            has_spent_disks: false,
             first_epoch: Epoch(0),
             longest_log: 0,
             expects_members_until: Time(0),
@@ -120,9 +121,14 @@ impl LogWriter {
     /// Trimming takes epochs. One at a time is enough, and leaves room for transactions.
     pub fn wants_epoch(&self) -> bool {
         let is_trimming = self.fanout.has_member_that_starts_before(self.home.trim.wanted_start);
-        (self.shrunk || self.bloated || is_trimming || self.fanout.has_needy_member())
-            && !self.cannot_trim
-            && self.epochs().is_some_and(|epochs| epochs.applied >= epochs.closed)
+        let wants_trim =
+            self.upkeep == Upkeep::Overdue || self.shrunk || is_trimming || self.fanout.has_needy_member();
+        // Only an epoch tells the size of a table that has been rebuilt. Until then the log's start stays where it is.
+        let has_cause = match self.fanout.guesses_table_bytes() {
+            true => self.rebuilding.is_empty(),
+            false => wants_trim && self.upkeep != Upkeep::Blocked,
+        };
+        has_cause && self.epochs().is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 
     pub fn receive(
@@ -251,28 +257,36 @@ impl LogWriter {
                 } else {
                     self.weigh(cx, view, replicas);
                 }
-                let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
-                self.longest_log = self.longest_log.max(log_bytes);
-                // Until an epoch has told the size of all tables, its own must do for a guess.
-                let table_bytes = self
-                    .fanout
-                    .table_bytes()
-                    .unwrap_or(self.bytes * (view.shards.len() / self.home.shards().count().max(1)) as u64);
-                let shortage = self.fanout.cluster().shortage;
-                // Each earlier tenure keeps a whole segment, however little of the log is in it.
-                if cx.quorum_is_in_stores && shortage.is_some_and(|it| it.tight > 0) {
-                    self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
-                }
-                let needs = self.fanout.needs(cx, table_bytes);
-                self.cannot_trim = needs.forbids_checkpoint(shortage);
-                let is_bloated = |log_bytes| checkpoint::is_bloated(log_bytes, needs, shortage);
-                self.bloated = is_bloated(log_bytes)
-                    || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
-                self.fanout.ask_for_trim(cx, if self.bloated { self.home.trim.target } else { Epoch(0) });
+                self.review_log(cx, view, replicas, store);
             }
         }
         self.loader.iter_mut().for_each(|loader| loader.decoder.tick(cx, view));
         wake.min(self.fanout.tick(cx, view))
+    }
+
+    fn review_log(&mut self, cx: &Context, view: &View, replicas: &Replicas, store: &FragmentStore) {
+        let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
+        self.longest_log = self.longest_log.max(log_bytes);
+        // Until an epoch has told the size of all tables, its own must do for a guess.
+        let guess = || self.bytes * (view.shards.len() / self.home.shards().count().max(1)) as u64;
+        let needs = self.fanout.needs(cx, self.fanout.table_bytes().unwrap_or_else(guess));
+        let cluster = self.fanout.cluster();
+        // Each earlier tenure keeps a whole segment, however little of the log is in it.
+        if cluster.in_stores > 0 && cluster.shortage.is_some_and(|it| it.tight > 0) {
+            self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
+        }
+        let (step, is_blocked) = self.home.plan_step(cx, view, replicas, store, cluster, needs);
+        let is_bloated = |log_bytes| checkpoint::is_bloated(log_bytes, needs, cluster.shortage);
+        let is_overdue =
+            is_bloated(log_bytes) || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
+        self.upkeep = match is_overdue {
+            _ if is_blocked => Upkeep::Blocked,
+            true => Upkeep::Overdue,
+            false => Upkeep::Usual,
+        };
+        self.has_spent_disks =
+            is_blocked && cluster.has_spent_disks(cx, view.members.len()) && self.applied >= self.first_epoch;
+        self.fanout.ask_for_trim(cx, if is_overdue { self.home.trim.target } else { Epoch(0) }, step);
     }
 
     fn rebuild(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas) {

@@ -3,6 +3,9 @@
 //! Operations on one file run and complete in order; those on different files may overlap. After a crash,
 //! any 512-byte sector of a write that was not synced may be old or new. Contents are the protocol's to
 //! checksum: a disk may also return rubbish.
+//!
+//! An operation takes all the room that it needs before it writes a byte. Without that room, one on a segment or in a store
+//! returns [`NO_ROOM`]. The other files hardly ever grow, and their operations wait for it.
 
 use super::{NodeId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -68,6 +71,10 @@ pub enum Op {
     Allocate {
         len: u64,
     },
+    /// The same for a segment that may never be written: it only takes the room.
+    Reserve {
+        len: u64,
+    },
     /// Returns fewer bytes at the end of the file, and none if it does not exist.
     Read {
         offset: u64,
@@ -76,7 +83,7 @@ pub enum Op {
     Remove,
     /// For a segment of the store. It writes these parts end to end, and syncs them. Only then it writes the tenure's marks,
     /// and syncs those. Last it looks for a seal. Returns [`YES`] if the tenure's view has none, both files have their
-    /// names, and nobody else has written the marks. With no parts it makes the file of marks.
+    /// names, and nobody else has written the marks. With no parts it makes the file of marks, if need be.
     Keep {
         offset: u64,
         parts: Vec<SharedBytes>,
@@ -128,7 +135,7 @@ impl Op {
                 (2, (parts.iter().map(|part| part.len()).sum::<usize>() + mark.len()) as u64)
             }
             Op::Allocate { len } => (1, *len),
-            Op::Adopt(_) => (1, 0),
+            Op::Adopt(_) | Op::Reserve { .. } => (1, 0),
             Op::Read { .. } | Op::Remove | Op::Survey { .. } | Op::ReadStore { .. } => (0, 0),
         }
     }
@@ -152,6 +159,8 @@ impl StoreFile {
 }
 
 pub const YES: u8 = 1;
+/// The operation has written nothing, though its file may now exist.
+pub const NO_ROOM: u8 = 2;
 
 /// Says by how many bytes this node's files may grow. It is asked for each segment, and now and then. It is told
 /// how many members are known to share its file system, this one included.

@@ -184,6 +184,8 @@ pub struct LogStatus {
     /// Damage was found, perhaps before the start, and the node has not caught up since.
     #[serde(default)]
     pub is_damaged: bool,
+    /// It stores nothing, for want of disk space.
+    pub is_full: bool,
     /// The store that it was started with.
     #[serde(default)]
     pub store: Option<crate::types::disk::StoreId>,

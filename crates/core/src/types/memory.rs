@@ -87,6 +87,8 @@ pub(crate) enum Fullness {
     OverCeiling,
     /// Most disks have no room even to overwrite, and no checkpoint has made any. Before that, they count as [`Fullness::OverReserve`].
     DisksFull,
+    /// Nor can a checkpoint make any, so not even a deletion is logged.
+    DisksSpent,
 }
 
 /// The state of one home's memory, or of all.
@@ -147,7 +149,7 @@ impl Memory {
     #[inline]
     pub(crate) fn verdict_on(self, bytes: impl FnOnce() -> usize) -> Fullness {
         match self.largest_record {
-            Some(largest) if bytes() > largest as usize => Fullness::DisksFull,
+            Some(largest) if bytes() > largest as usize => self.level.max(Fullness::DisksFull),
             _ if self.is_at_ceiling() => self.level,
             _ if self.is_full() => Fullness::OverLimit,
             _ => Fullness::Roomy,
@@ -157,7 +159,10 @@ impl Memory {
     /// Whether a record of so many `bytes` is refused, which adds so many to the data.
     pub(crate) fn refuses(self, bytes: usize, growth: isize, excuse: Excuse) -> bool {
         self.is_full() && !excuse.covers(growth, self)
-            || self.verdict_on(|| bytes) == Fullness::DisksFull && bytes > 0 && excuse.only_logs(growth)
+            || match self.verdict_on(|| bytes) {
+                Fullness::DisksFull => bytes > 0 && excuse.only_logs(bytes, growth),
+                verdict => bytes > 0 && verdict == Fullness::DisksSpent,
+            }
     }
 
     /// Whether objects that have ended take room that is needed.
@@ -181,15 +186,17 @@ pub struct Excuse {
 }
 
 impl Excuse {
-    /// Whether the record takes disk space, and gives none back.
-    fn only_logs(self, growth: isize) -> bool {
-        growth >= 0 && !self.removes
+    /// Whether a record of so many `bytes` takes disk space, and gives none back. To unlink a large collection takes only a few.
+    fn only_logs(self, bytes: usize, growth: isize) -> bool {
+        growth >= 0 && !(self.removes && bytes <= LARGEST_UNLINKING)
     }
 
     fn covers(self, growth: isize, memory: Memory) -> bool {
         growth <= self.bytes || self.removes && !memory.is_at_ceiling()
     }
 }
+
+const LARGEST_UNLINKING: usize = 64 << 10;
 
 /// What the memory limit counts for an object, besides its value.
 pub(crate) const OBJECT_OVERHEAD: usize = 12;

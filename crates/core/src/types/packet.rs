@@ -145,7 +145,7 @@ impl MessageKind {
             Message::Log(LogMessage::Repair(_)) => MessageKind::Repair,
             Message::Log(LogMessage::Hub(ToFanout::Stored(_))) => MessageKind::Stored,
             Message::Log(LogMessage::Hub(ToFanout::Needs(_))) => MessageKind::Needs,
-            Message::Log(LogMessage::Hub(ToFanout::InStore(..))) => MessageKind::InStore,
+            Message::Log(LogMessage::Hub(ToFanout::InStore { .. })) => MessageKind::InStore,
             Message::Log(LogMessage::Member(ToLogServer::Offer { .. })) => MessageKind::Offer,
             Message::Log(LogMessage::Hub(ToFanout::Bookmarked(..))) => MessageKind::Bookmarked,
             Message::Log(LogMessage::Keeper(order)) if matches!(*order, ToKeeper::Pack(..)) => {

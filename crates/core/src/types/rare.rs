@@ -92,6 +92,8 @@ rare_events! {
     HomeCopiedTable: "log: a home copied a table",
     HomeOwnTableNoUse: "log: a home's own table was of no use",
     PackKept: "log: a keeper writes for the members of its store",
+    DiskRefusesRecord: "log: the disk has no room for a record",
+    DiskFills: "log: a member has no room left to store in",
     KeeperDismissed: "log: a store's keeper is dismissed",
     KeeperResigns: "log: a keeper meets a seal, or loses a file",
     KeeperAdoptsSegment: "log: a keeper uses a segment of an earlier one again",

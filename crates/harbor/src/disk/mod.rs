@@ -4,6 +4,7 @@ mod aio;
 mod directory;
 mod extents;
 mod file;
+mod held_room;
 mod outer_marks;
 mod owner;
 mod remnant;
@@ -159,7 +160,7 @@ impl Disk {
             let is_overwrite = queue.handle.as_ref().is_some_and(|handle| is_overwrite(handle, &op));
             let aio = self.aio.clone().filter(|_| self.wants_aio && is_overwrite);
             let batch = Batch { file, ids, handle: queue.handle.take() };
-            if !matches!(op, Op::Allocate { .. }) {
+            if !matches!(op, Op::Allocate { .. } | Op::Reserve { .. }) {
                 let (syncs, bytes) = op.cost();
                 (self.syncs, self.bytes_written) = (self.syncs + syncs, self.bytes_written + bytes);
             }

@@ -9,10 +9,10 @@ use harbor_core::disk::{File, FileSystemId, Gauge, room_for_copy};
 use siphasher::sip::SipHasher13;
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 /// Counting the sharers takes a few system calls for each node of the cluster.
 const RECOUNT_FOR_EACH_NODE: Duration = Duration::from_secs(1);
@@ -32,15 +32,20 @@ impl Space {
             return Ok(());
         }
         let needed = room_for_copy(files.iter().map(|(_, len)| len).sum(), segment_bytes);
-        let free = self.share().map_err(|error| self.directory.problem(error))?;
-        if free >= needed {
+        // All nodes on the file system write their copies at once. Those that see each other divide the room, and so all refuse alike.
+        let problem = |error| self.directory.problem(error);
+        let sharers = sharers(&self.config, &self.directory);
+        let free = || self.directory.free_bytes().map(|bytes| bytes / sharers).map_err(problem);
+        if free()? >= needed
+            && (sharers > 1 || self.directory.hold_room_for_upgrade(needed).map_err(problem)?)
+        {
             return Ok(());
         }
         Err(self.directory.problem(format!(
             "its upgrade from format {format} needs {} MiB of free disk space, and this node has {} MiB. Nothing in it was \
              changed; make room, or go back to the release that wrote it",
             needed.div_ceil(1 << 20),
-            free >> 20
+            free()? >> 20
         )))
     }
 
@@ -73,13 +78,8 @@ impl Space {
                 .filter(|(at, _)| at.elapsed() < RECOUNT_FOR_EACH_NODE * config.nodes.len() as u32);
             let (at, sharers) = recent.unwrap_or_else(|| (Instant::now(), sharers(&config, &directory)));
             counted.set(Some((at, sharers)));
-            free / sharers.max(known_sharers)
+            free / sharers.max(known_sharers) + directory.for_upgrade.bytes()
         })
-    }
-
-    /// The file system's free bytes, divided among the cluster's nodes that are on it: they all write their copies at once.
-    fn share(&self) -> io::Result<u64> {
-        Ok(self.directory.free_bytes()? / sharers(&self.config, &self.directory))
     }
 }
 

@@ -13,7 +13,9 @@
 //! another tenure only under the exclusive lock. So a frozen keeper's late write lands in no other keeper's file.
 
 use super::directory::{SyncedLayout, sync_parents};
-use super::file::{Aligned, Handle, open_direct, read_pages, with_descriptor};
+use super::file::{
+    Aligned, Handle, answer_refusal, as_refusal, open_direct, read_pages, with_descriptor, with_room,
+};
 use super::owner;
 use crate::config::{Config, NodeConfig};
 use crate::error::{Error, Result};
@@ -202,11 +204,12 @@ impl Store {
             }
             (op, _) => unreachable!("{op:?} is not for a store"),
         };
-        or_default_if_gone(done)
+        or_default_if_gone(answer_refusal(done))
     }
 
     fn allocate(&self, file: StoreFile, handle: &mut Option<Handle>, len: u64) -> io::Result<()> {
         let handle = handle.insert(self.create_file(file)?);
+        handle.take_room(len)?;
         handle.allocate(len)?;
         self.sync(file, handle)
     }
@@ -258,20 +261,24 @@ impl Store {
             Some(segment) => segment,
             None => segment.insert(self.open_file(file, OFlags::empty())?),
         };
-        if parts.is_empty() {
+        let opens = parts.is_empty() && writer.marks.as_ref().is_none_or(|(of, _)| *of != tenure);
+        if opens {
             self.synced_layouts
                 .lock()
                 .retain(|&file, _| file.tenure() == tenure || self.path_of(file).exists());
-            writer.marks = Some((tenure, self.create_file(marks_file)?));
-        } else {
+            let marks = self.create_file(marks_file)?;
+            marks.take_room(mark.len() as u64)?;
+            writer.marks = Some((tenure, marks));
+        } else if !parts.is_empty() {
             let pages = writer.pages.refill(parts.iter().map(|part| &part[..]), HUGE_PAGE);
+            segment.take_room(offset + pages.len() as u64)?;
             segment.write_aligned(offset, pages)?;
             self.sync(file, segment)?;
         }
         let Some((_, marks)) = writer.marks.as_mut().filter(|(of, _)| *of == tenure) else {
             return Ok(false);
         };
-        if !parts.is_empty() && writer.marked_at != Some(date_of(marks)?) {
+        if !opens && writer.marked_at != Some(date_of(marks)?) {
             return Ok(false);
         }
         marks.write_aligned(0, writer.pages.refill([mark].into_iter(), HUGE_PAGE))?;
@@ -303,7 +310,8 @@ impl Store {
 
     fn open_with(&self, file: StoreFile, flags: OFlags) -> io::Result<fs::File> {
         let (path, mode) = (self.path_of(file), Mode::RUSR | Mode::WUSR);
-        crate::os::open_apart(|| Ok(rustix::fs::open(path, flags | OFlags::CLOEXEC, mode)?.into()))
+        let open = || Ok(rustix::fs::open(path, flags | OFlags::CLOEXEC, mode)?.into());
+        crate::os::open_apart(open).map_err(as_refusal)
     }
 
     fn sync(&self, file: StoreFile, handle: &mut Handle) -> io::Result<()> {
@@ -328,7 +336,7 @@ impl Store {
         let (seals, path_of) = (self.seals()?, |view: ViewId| self.path.join(SEALS).join(view.0.to_string()));
         let highest = seals.last().copied().unwrap_or_default();
         if highest < view {
-            with_descriptor(|| fs::File::create(path_of(view)))?;
+            with_room(|| with_descriptor(|| fs::File::create(path_of(view)).map_err(as_refusal)))?;
             seals.into_iter().try_for_each(|older| or_default_if_gone(fs::remove_file(path_of(older))))?;
         }
         Ok(highest.max(view))

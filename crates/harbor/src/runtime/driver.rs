@@ -44,6 +44,8 @@ pub(crate) struct Driver {
     pub(super) config: Arc<Config>,
     /// What the data directory says of itself.
     pub(super) disk_format: Format,
+    /// Until it serves, after a start on a log that must be written afresh.
+    pub(super) holds_room: bool,
     pub(super) clock: Clock,
     pub(super) pulse: Arc<Pulse>,
     pub(super) alarm: Alarm,
@@ -142,6 +144,7 @@ impl Driver {
             node,
             config: config.clone(),
             disk_format: format,
+            holds_room: format.has_older_log(),
             resources: Ok(resources),
             runs: Runs::default(),
             workers: WorkerPool::default(),
@@ -302,6 +305,7 @@ impl Driver {
         }
         self.note_view();
         self.mark_directory(&effects);
+        self.end_upgrade();
         self.runs.prefetch(&effects);
         for effect in effects.drain(..) {
             let Ok(resources) = &mut self.resources else { break };

@@ -2,7 +2,7 @@
 
 use super::driver::{Driver, Resources};
 use harbor_core::disk::Op;
-use harbor_core::{Effect, Format};
+use harbor_core::{Effect, Format, Node};
 
 impl Driver {
     /// Shuts older releases out of the data directory, before anything in it is changed. Until then they may have it back.
@@ -21,6 +21,17 @@ impl Driver {
                 Ok(()) => self.disk_format = Format::NEWEST,
                 Err(error) => self.stop(Err(error.to_string())),
             }
+        }
+    }
+
+    /// The copy is written, so the room that it did not need is given back.
+    pub(super) fn end_upgrade(&mut self) {
+        if self.holds_room
+            && self.node.as_member().is_some_and(Node::is_serving)
+            && let Ok(Resources { disk: Some(disk), .. }) = &self.resources
+        {
+            self.holds_room = false;
+            disk.directory.for_upgrade.release();
         }
     }
 

@@ -12,6 +12,7 @@
 //! | A sound majority commits | `standstill.rs` |
 //! | No node calls itself ready or caught up when it is not, or answers before that | `claims.rs`, and `world/legacy.rs` |
 //! | The log stays within its budget | `space.rs` |
+//! | On disks of two to four shares no node stops, and deletions bring writes back | `room.rs`, in runs of its own |
 //! | A node that is cut off gives up in time | `isolated.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
 //! | That holds while clients keep coming too: nobody starves | `arrivals/`, with [`Skew::Arrivals`] |
@@ -40,6 +41,7 @@ mod mirrors;
 mod plan;
 mod redis;
 mod redundancy;
+mod room;
 mod salvage;
 mod snapshots;
 mod space;
@@ -55,6 +57,7 @@ pub use chaos::Kind;
 pub use plan::has_long_reads;
 pub use plan::{Severity, Skew};
 pub use redis::{has_redis_clients, has_redis_collections};
+pub use room::crowd_disks;
 pub use space::wear;
 pub use traffic::has_procedures;
 

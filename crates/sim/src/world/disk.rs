@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use harbor_core::Time;
-use harbor_core::disk::{ALIGN, File, Gauge, Op, OpId, OpResult};
+use harbor_core::disk::{ALIGN, File, Gauge, NO_ROOM, Op, OpId, OpResult};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,8 +17,9 @@ pub(crate) struct Disk {
     /// Operations not yet completed, by file. The first of each is under way.
     queues: BTreeMap<File, VecDeque<(OpId, Op)>>,
     pub trouble: Option<DiskTrouble>,
-    capacity: Option<u64>,
-    /// `u64::MAX` less the free bytes, for the gauge.
+    /// What it adds to its [volume](super::volumes).
+    pub capacity: Option<u64>,
+    /// `u64::MAX` less the volume's free bytes.
     fullness: Arc<AtomicU64>,
 }
 
@@ -94,7 +95,11 @@ impl DiskModel {
         rng: &mut Rng,
     ) -> Duration {
         let usual = match op {
-            Op::Write { sync: true, .. } | Op::Allocate { .. } | Op::Adopt(_) | Op::Remove => self.sync,
+            Op::Write { sync: true, .. }
+            | Op::Allocate { .. }
+            | Op::Reserve { .. }
+            | Op::Adopt(_)
+            | Op::Remove => self.sync,
             Op::Keep { .. } => self.sync * 2,
             Op::Write { .. } | Op::Survey { .. } => self.access,
             Op::ReadStore { ranges, .. } => {
@@ -130,7 +135,7 @@ impl Disk {
         let (offset, len) = match &op {
             Op::Write { offset, data, .. } => (*offset, data.len() as u64),
             Op::Read { offset, len } => (*offset, *len as u64),
-            Op::Allocate { len } => (0, *len),
+            Op::Allocate { len } | Op::Reserve { len } => (0, *len),
             Op::Keep { offset, parts, mark } => {
                 (*offset, parts.iter().map(|part| part.len() as u64).sum::<u64>() | mark.len() as u64)
             }
@@ -190,23 +195,30 @@ impl Disk {
         self.files.0.get_mut(&file).map(Contents::sync).is_some()
     }
 
-    pub fn set_capacity(&mut self, capacity: Option<u64>) {
-        self.capacity = capacity;
-        self.move_gauge();
-    }
-
-    pub fn gauge(&self) -> Gauge {
-        self.move_gauge();
+    /// For a volume with so many members.
+    pub fn gauge(&self, sharers: u64) -> Gauge {
         let fullness = self.fullness.clone();
-        Box::new(move |_| u64::MAX - fullness.load(Relaxed))
+        Box::new(move |_| match fullness.load(Relaxed) {
+            0 => u64::MAX,
+            fullness => (u64::MAX - fullness) / sharers,
+        })
     }
 
-    fn move_gauge(&self) {
-        self.fullness.store(u64::MAX - self.free_bytes(), Relaxed);
+    pub fn set_free_bytes(&self, bytes: u64) {
+        self.fullness.store(u64::MAX - bytes, Relaxed);
     }
 
-    fn free_bytes(&self) -> u64 {
-        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.files.bytes()))
+    /// Whether the file can be so long.
+    pub fn has_room(&self, file: File, len: u64) -> bool {
+        let is_full = self.trouble == Some(DiskTrouble::Full);
+        let free = if is_full { 0 } else { u64::MAX - self.fullness.load(Relaxed) };
+        len.saturating_sub(self.files.0.get(&file).map_or(0, Contents::len)) <= free
+    }
+
+    /// Whether the operation under way is one that waits for room, and has none.
+    pub fn awaits_room(&self, file: File) -> bool {
+        let Some(Op::Write { offset, data, .. }) = self.under_way(file) else { return false };
+        !matches!(file, File::Segment(_)) && !self.has_room(file, offset + data.len() as u64)
     }
 
     pub fn apply(&mut self, file: File, op: Op, rng: &mut Rng) -> OpResult {
@@ -214,14 +226,12 @@ impl Disk {
             Op::Read { offset, len } => return Ok(self.files.read_at(file, offset, len)),
             Op::Remove => {
                 self.files.0.remove(&file);
-                self.move_gauge();
                 return Ok(Vec::new());
             }
             // Now and then the old keeper still has it open.
             Op::Adopt(old) => {
                 let Some(mut contents) = self.files.0.remove(&File::Kept(old)).filter(|_| rng.u8(..8) > 0)
                 else {
-                    self.move_gauge();
                     return Ok(Vec::new());
                 };
                 contents.sync();
@@ -233,12 +243,12 @@ impl Disk {
             Op::Keep { .. } | Op::Survey { .. } | Op::ReadStore { .. } => {
                 unreachable!("the world has the stores")
             }
-            Op::Allocate { len } => (len, true),
+            Op::Allocate { len } | Op::Reserve { len } => (len, true),
         };
-        let free = if self.trouble == Some(DiskTrouble::Full) { 0 } else { self.free_bytes() };
+        let has_room = self.has_room(file, end);
         let contents = self.files.0.entry(file).or_default();
-        if end.saturating_sub(contents.len()) > free {
-            return Err("no space left on device".into());
+        if !has_room {
+            return Ok(vec![NO_ROOM]);
         }
         contents.unsynced.push(match op {
             Op::Write { offset, data, .. } => (offset, data.into()),
@@ -251,7 +261,6 @@ impl Disk {
         if sync {
             contents.sync();
         }
-        self.move_gauge();
         Ok(Vec::new())
     }
 

@@ -283,13 +283,6 @@ impl<B: Body> World<B> {
         self.note(id, format_args!("!! disk trouble: {trouble:?}"));
         self.machine_mut(id).disk.trouble = trouble;
     }
-
-    /// No write may take that node's files beyond so many bytes.
-    pub fn set_disk_capacity(&mut self, id: NodeId, bytes: Option<u64>) {
-        self.note(id, format_args!("!! disk capacity: {bytes:?}"));
-        self.machine_mut(id).disk.set_capacity(bytes);
-        self.set_store_capacity(id, bytes);
-    }
 }
 
 /// Links.

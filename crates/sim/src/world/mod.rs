@@ -23,6 +23,7 @@ mod setup;
 mod stores;
 mod threads;
 mod twins;
+mod volumes;
 mod writable;
 
 pub use bodies::{Body, Ended, Missing, Ticket, Tx};
@@ -356,6 +357,9 @@ impl<B: Body> World<B> {
                 Event::LineExpires(peer, line) => {
                     self.give(node, Input::Line(peer, line, Box::new(LineWord::Close)))
                 }
+                Event::DiskDone(file) if self.machine(node).disk.awaits_room(file) => {
+                    self.schedule(node, self.now + crate::ms(200), Event::DiskDone(file))
+                }
                 Event::DiskDone(file) => {
                     self.end_disk_op(node, file, |world, op| world.apply_disk_op(node, file, op))
                 }
@@ -687,6 +691,7 @@ impl<B: Body> World<B> {
     fn end_disk_op(&mut self, id: NodeId, file: File, apply: impl FnOnce(&mut Self, Op) -> OpResult) {
         let (op, asked) = self.machine_mut(id).disk.take_under_way(file);
         let result = apply(self, asked);
+        self.measure_volume(id);
         self.start_disk_op(id, file);
         self.give(id, Input::Disk(op, file, result));
     }

@@ -2,7 +2,7 @@
 
 use super::disk::Disk;
 use super::{Body, DiskTrouble, Event, Files, World};
-use harbor_core::disk::{File, Gauge, Op, OpResult, StoreContents, StoreFile, StoreId, Tenure, YES};
+use harbor_core::disk::{File, NO_ROOM, Op, OpResult, StoreContents, StoreFile, StoreId, Tenure, YES};
 use harbor_core::inspect::{DiskAtRest, Holdings};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, ViewId};
@@ -46,24 +46,6 @@ impl<B: Body> World<B> {
     pub fn sharers(&self, id: NodeId) -> Vec<NodeId> {
         let store = self.store_of(id);
         self.nodes().into_iter().filter(|&other| store.is_some() && self.store_of(other) == store).collect()
-    }
-
-    /// Each of the store's members has so many bytes of it. They have as many for their own files.
-    pub(super) fn set_store_capacity(&mut self, id: NodeId, each: Option<u64>) {
-        let sharers = self.sharers(id).len() as u64;
-        if sharers > 0 {
-            self.store_mut(id).disk.set_capacity(each.map(|bytes| bytes * sharers));
-        }
-    }
-
-    /// What it can still write, to its own files and to its part of its store.
-    pub(super) fn gauge_of(&mut self, id: NodeId) -> Gauge {
-        let (own, sharers) = (self.machine(id).disk.gauge(), self.sharers(id).len() as u64);
-        let store = (sharers > 0).then(|| self.store_mut(id).disk.gauge());
-        Box::new(move |_| {
-            let in_store = store.as_ref().map(|gauge| gauge(1)).filter(|&free| free < u64::MAX);
-            own(1).min(in_store.map_or(u64::MAX, |free| free / sharers))
-        })
     }
 
     /// From its next start on.
@@ -155,6 +137,10 @@ impl<B: Body> World<B> {
         &mut self.store_mut(id).disk
     }
 
+    pub(super) fn disk_of_store(&self, id: NodeId) -> Option<&Disk> {
+        self.stores.0.get(&self.store_of(id)?).map(|store| &store.disk)
+    }
+
     fn store_mut(&mut self, id: NodeId) -> &mut SimStore {
         let place = u64::from(self.member(id).site) << 16 | u64::from(self.member(id).rack);
         self.stores.0.entry(place).or_default()
@@ -193,14 +179,20 @@ impl<B: Body> World<B> {
         } else {
             mark.clone()
         };
-        let (offset, opens, fails) =
-            (*offset, parts.is_empty(), disk.trouble == Some(DiskTrouble::FailedSyncs));
+        let (offset, opens, trouble, marks_len) =
+            (*offset, parts.is_empty(), disk.trouble, mark.len() as u64);
+        let fails = trouble == Some(DiskTrouble::FailedSyncs);
         let [marks_first, looks_first] =
             [Bug::MarkBeforeSync, Bug::LookForSealFirst].map(|bug| self.setup.settings.has_planted(bug));
         let (marks, store) = (File::Kept(StoreFile::Marks(file.tenure())), self.store_mut(id));
         let is_unsealed = store.sealed_before <= file.tenure().view;
         step.counts &= !store.replaced.contains(&file.tenure());
+        store.disk.trouble = trouble;
+        let (grown, len) = if opens { (marks, marks_len) } else { (step.file, offset + data.len() as u64) };
         match step.taken {
+            0 if !store.disk.has_room(grown, len) => {
+                return self.end_disk_op(id, step.file, |_, _| Ok(vec![NO_ROOM]));
+            }
             0 => {
                 step.counts = step.counts
                     && store.disk.write_if_there(step.file, offset, data)
@@ -222,6 +214,7 @@ impl<B: Body> World<B> {
                 });
             }
         }
+        self.measure_volume(id);
         self.schedule(id, self.now + step.sync, Event::Keep(KeepStep { taken: step.taken + 1, ..step }));
     }
 

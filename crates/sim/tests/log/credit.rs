@@ -20,7 +20,7 @@ fn filled(setup: Setup, shares: u64) -> Story {
 
 /// Whether it was taken.
 fn write(story: &mut Story, n: i64) -> bool {
-    let up = |story: &Story| story.nodes().into_iter().filter(|&node| story.is_up(node)).count();
+    let up = |story: &Story| story.nodes().into_iter().filter(|&node| story.has_had_room(node)).count();
     let before = up(story);
     let id = story.submit(NodeId(0), txn().padded_to(VALUE_BYTES).set(&format!("stack{n}"), n + 1));
     let outcome = story.wait_for(id).outcome;
@@ -63,7 +63,7 @@ fn with_a_minority_down_writes_are_taken_until_the_disks_are_full_and_again_once
         assert!(refused > 0 || stores);
         lost.iter().for_each(|&node| story.start(node));
         story.run_until("all have caught up", |story| {
-            assert!(story.nodes().into_iter().all(|node| story.is_up(node)), "a disk has filled");
+            assert!(story.nodes().into_iter().all(|node| story.has_had_room(node)), "a disk has filled");
             story.nodes().into_iter().all(|node| story.serves_newest(node) && story.is_caught_up(node))
         });
         story.run_for(ms(10_000));

@@ -23,7 +23,7 @@ fn filled(setup: Setup) -> Story {
 }
 
 fn leave_free(story: &mut Story, node: NodeId, bytes: u64) {
-    let capacity = story.disk_bytes(node) + bytes;
+    let capacity = story.bytes_on_volume(node) + bytes;
     story.set_disk_capacity(node, Some(capacity));
 }
 
@@ -38,7 +38,7 @@ fn shrinking(members: u16, free_bytes: [u64; 3]) -> (Story, u64) {
 
 fn ends_with_three_sound_members(story: &mut Story) {
     story.run_until("three members serve", |story| {
-        assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+        assert!(STAYERS.iter().all(|&node| story.has_had_room(node)), "a disk has filled");
         story.view().members.len() == 3 && STAYERS.iter().all(|&node| story.serves_newest(node))
     });
     (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
@@ -63,7 +63,7 @@ fn bug_860_power_cuts_within_a_rewrite_do_not_raise_its_peak() {
 fn bug_861_a_rewrite_that_cannot_fit_waits_for_room_while_the_old_members_serve() {
     let (mut story, held) = shrinking(3, [COPY * 9 / 10, COPY * 9 / 10, 2 * COPY]);
     let names_the_short = |story: &Story| {
-        assert!(story.nodes().into_iter().all(|node| story.is_up(node)), "a disk has filled");
+        assert!(story.nodes().into_iter().all(|node| story.has_had_room(node)), "a disk has filled");
         let mut troubles = story.nodes().into_iter().filter_map(|node| status(story, node).trouble);
         troubles.any(|trouble| matches!(trouble, Trouble::NoRoom { short, .. } if short == STAYERS[..2]))
     };
@@ -87,7 +87,7 @@ fn bug_1120_the_data_is_coded_for_new_members_with_no_room_for_a_whole_copy() {
 
 fn ends_coded_for_four(story: &mut Story) {
     story.run_until("the whole log is coded for four", |story| {
-        assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+        assert!(STAYERS.iter().all(|&node| story.has_had_room(node)), "a disk has filled");
         let is_done =
             |&node: &NodeId| story.serves_newest(node) && status(story, node).earlier_members.is_empty();
         story.view().members.len() == 4 && STAYERS.iter().all(is_done)
@@ -99,7 +99,8 @@ fn ends_coded_for_four(story: &mut Story) {
 
 #[track_caller]
 fn expect_no_disk_to_fill(story: &mut Story, span: std::time::Duration) {
-    let has_filled = story.happens_within(span, |story| STAYERS.iter().any(|&node| !story.is_up(node)));
+    let has_filled =
+        story.happens_within(span, |story| STAYERS.iter().any(|&node| !story.has_had_room(node)));
     assert!(!has_filled, "a disk has filled");
 }
 
@@ -149,7 +150,7 @@ fn bug_1031_a_home_on_an_empty_disk_does_not_fill_the_others() {
     story.wipe(home);
     start_all(&mut story);
     story.run_until("all have caught up", |story| {
-        assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+        assert!(STAYERS.iter().all(|&node| story.has_had_room(node)), "a disk has filled");
         STAYERS.iter().all(|&node| story.serves_newest(node) && status(story, node).caught_up)
     });
     assert_eq!(story.view().shards[0].home, home);
@@ -185,7 +186,7 @@ fn one_nodes_catching_up_fills_no_other_disk() {
 fn write(story: &mut Story, n: i64, bytes: u64) -> bool {
     let id = story.submit(NodeId(0), txn().padded_to(bytes as usize).set(&format!("stack{n}"), n + 1));
     let outcome = story.wait_for(id).outcome;
-    assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+    assert!(STAYERS.iter().all(|&node| story.has_had_room(node)), "a disk has filled");
     assert!(matches!(outcome, Outcome::Committed | Outcome::Failed(Failure::OutOfMemory)), "{outcome:?}");
     outcome == Outcome::Committed
 }
@@ -239,12 +240,21 @@ fn burst_from_guests(setup: Setup, adds: bool) {
     }
     let guests = Vec::from_iter((0..taken).map(|_| story.start_guest(0, 0, Rights::ReadWrite)));
     story.run_until("the guests serve", |story| guests.iter().all(|&guest| story.serves_newest(guest)));
+    let mut writes = Vec::new();
     for _ in 0..10 {
         for (n, &guest) in (first..).zip(&guests) {
-            story.submit(guest, txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
+            let write = txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1);
+            writes.push(story.submit(guest, write));
         }
         expect_no_disk_to_fill(&mut story, ms(1000));
     }
+    writes.into_iter().for_each(|write| _ = story.wait_for(write));
+    let deletion = story.submit(NodeId(0), txn().set("stack20", 0));
+    assert_eq!(
+        story.wait_for(deletion).outcome,
+        Outcome::Committed,
+        "a disk has filled too far for a deletion"
+    );
 }
 
 #[test]
@@ -289,7 +299,7 @@ fn bug_1741_bursts_of_new_values_fill_no_disk() {
             for id in Vec::from_iter(writes) {
                 let outcome = story.wait_for(id).outcome;
                 assert!(
-                    nodes.iter().all(|&node| story.is_up(node)),
+                    nodes.iter().all(|&node| story.has_had_room(node)),
                     "a disk of {members} has filled, at {bytes} bytes"
                 );
                 assert!(
@@ -367,8 +377,8 @@ fn restarts_fill_no_disk_that_refuses_writes() {
 }
 
 #[test]
-fn restarts_fill_no_store_that_refuses_writes() {
-    harbor_known_bugs::expect_failure(1743, "a disk has filled", || restart_with_little_room(true));
+fn bug_1743_restarts_fill_no_store_that_refuses_writes() {
+    restart_with_little_room(true);
 }
 
 fn restart_with_little_room(stores: bool) {
@@ -459,6 +469,6 @@ fn a_rewrite_leaves_out_a_member_that_comes_very_late_and_lacks_room() {
     let old = log_bytes(&story);
     story.run_until("the copy has begun", |story| log_bytes(story) > old + SEGMENT);
     story.resume(late);
-    assert!(!story.happens_within(ms(10_000), |story| !story.is_up(late)), "its disk has filled");
+    assert!(!story.happens_within(ms(10_000), |story| !story.has_had_room(late)), "its disk has filled");
     assert!(story.serves_newest(late));
 }

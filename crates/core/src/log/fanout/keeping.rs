@@ -5,6 +5,7 @@ use crate::log::shared::layout::LONGEST_ROSTER;
 use crate::log::store::QUEUE_BYTES;
 use crate::types::disk::{StoreId, Tenure};
 use crate::types::messages::{Pack, ToKeeper};
+use crate::types::recovery_point::Progress;
 use crate::types::{Epoch, NodeId, Rare, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,8 +24,9 @@ pub(super) struct StoreStream {
     /// Of keepers in a row, and the last one.
     failures: u32,
     pub last_keeper: Option<NodeId>,
-    /// Until then the members write for themselves.
+    /// The members write for themselves until both have come.
     pub appoint_at: Time,
+    pub seat_at: Time,
 }
 
 /// One tenure.
@@ -66,11 +68,13 @@ impl StoreStream {
             failures: 0,
             last_keeper: None,
             appoint_at: Time(0),
+            seat_at: Time(0),
         }
     }
 
-    pub fn appoint(&mut self, cx: &mut Context, tenure: Tenure, keeper: NodeId) {
-        cx.send_now(keeper, ToKeeper::Appoint(tenure, self.dismissed.clone()));
+    pub fn appoint(&mut self, cx: &mut Context, tenure: Tenure, keeper: NodeId, has_takers: bool) {
+        let (dismissed, expects_packs) = (self.dismissed.clone(), has_takers && cx.now >= self.seat_at);
+        cx.send_now(keeper, ToKeeper::Appoint { tenure, dismissed, expects_packs });
         self.keeping = Some(Keeping {
             tenure,
             keeper,
@@ -88,15 +92,19 @@ impl StoreStream {
         });
     }
 
-    /// The first that fails is replaced at once.
-    pub fn dismiss(&mut self, cx: &mut Context, log_start: Epoch) {
-        let Some(Keeping { tenure, keeper, next, .. }) = self.keeping.take() else { return };
+    /// The first that fails is replaced at once. So is one that `lacks_room` for a pack, since only a keeper can make room.
+    pub fn dismiss(&mut self, cx: &mut Context, log_start: Epoch, lacks_room: bool) {
+        let Some(Keeping { tenure, keeper, next, is_ready, .. }) = self.keeping.take() else { return };
         cx.reached(Rare::KeeperDismissed);
         cx.send(keeper, ToKeeper::Dismiss(tenure));
         // The keeper that was told of those has had the time to remove them. Else the next view's does.
         self.dismissed.retain(|&(_, end)| end > log_start || self.failures > 0);
         self.dismissed.push((tenure, next));
-        self.appoint_at = cx.now + cx.settings.timing.suspect_after * ((1 << self.failures) - 1);
+        let pause = cx.settings.timing.suspect_after * ((1 << self.failures) - 1);
+        self.appoint_at = if lacks_room && is_ready { cx.now } else { cx.now + pause };
+        if lacks_room {
+            self.seat_at = self.appoint_at + pause + cx.settings.timing.suspect_after;
+        }
         (self.failures, self.last_keeper) = (MOST_FAILURES.min(self.failures + 1), Some(keeper));
     }
 
@@ -129,6 +137,20 @@ impl Keeping {
         self.unconfirmed.push_back(SentPack { epoch, log_start, at: cx.now, bytes: pack.slices.len() });
         (self.next, self.sent_start) = (epoch.next(), log_start);
         cx.send_now(self.keeper, ToKeeper::Pack(self.tenure, pack));
+    }
+
+    /// `is_idle` if no epoch is under way, whose pack would tell it.
+    pub fn tell_of_trim(
+        &mut self,
+        cx: &mut Context,
+        progress: Progress,
+        is_idle: bool,
+        is_short_of_room: bool,
+    ) {
+        if !self.owes() && (is_idle || self.roster.is_empty()) && self.sent_start < progress.log_start {
+            self.sent_start = progress.log_start;
+            cx.send_now(self.keeper, ToKeeper::Trim { tenure: self.tenure, progress, is_short_of_room });
+        }
     }
 
     pub fn confirm(&mut self, now: Time, epoch: Option<Epoch>) {

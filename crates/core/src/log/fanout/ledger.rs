@@ -15,6 +15,8 @@ pub(in crate::log) struct Ledger {
     pub held_bytes: u64,
     /// The length of all blocks of all hubs since the view went live, before coding.
     pub logged: u64,
+    /// What all epochs of this view have taken on a disk.
+    pub written: u64,
 }
 
 impl Ledger {
@@ -23,6 +25,7 @@ impl Ledger {
         let on_disk = (fragment_bytes * sharers).max(1).next_multiple_of(ALIGN as u64) / sharers;
         self.epochs.push_back((epoch, on_disk));
         self.bytes += on_disk;
+        self.written += on_disk;
         self.held_bytes = self.bytes;
         self.logged += block_bytes;
     }

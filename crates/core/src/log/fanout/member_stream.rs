@@ -5,10 +5,12 @@
 
 use super::remedies::Remedy;
 use crate::context::Context;
+use crate::log::space::is_short;
 use crate::log::store::QUEUE_BYTES;
 use crate::types::Rare;
 use crate::types::disk::Tenure;
-use crate::types::messages::{Lack, ToLogServer};
+use crate::types::messages::{DiskRoom, Lack, RoomLeft, ToLogServer};
+use crate::types::recovery_point::Progress;
 use crate::types::{Epoch, NodeId, Time};
 
 pub(super) struct MemberStream {
@@ -32,6 +34,7 @@ pub(super) struct MemberStream {
     owes_since: Time,
     /// Its store, by its place among the cell's. `None` until it has named one, and once its stream is broken.
     pub share: Option<(usize, PlaceInStore)>,
+    pub wants_seat: bool,
     /// The tenure that it would like, if it is to be the keeper.
     pub prepared: Option<Tenure>,
     /// It was last told to follow that when this epoch was marked.
@@ -39,8 +42,9 @@ pub(super) struct MemberStream {
     /// It was last pinged when this epoch was the next.
     pub pinged_before: Epoch,
     pub lack: Option<(Lack, Remedy)>,
-    /// The bytes that it can still store, and those of its log.
-    pub room: Option<(u64, u64)>,
+    pub room: Option<DiskRoom>,
+    /// What the log had [written](super::ledger::Ledger::written) when it last told that, or was sent to look.
+    pub measured_at: u64,
     pub is_tight: bool,
     pub room_for_rewrite: u64,
 }
@@ -90,11 +94,13 @@ impl MemberStream {
             unacknowledged: Vec::new(),
             owes_since: Time(0),
             share: None,
+            wants_seat: false,
             prepared: None,
             followed: Epoch(0),
             pinged_before: Epoch(0),
             lack: None,
             room: None,
+            measured_at: 0,
             is_tight: false,
             room_for_rewrite: 0,
         }
@@ -174,6 +180,21 @@ impl MemberStream {
     /// Whether it has stored all that it was sent, and has not heard of this trim.
     pub fn has_missed(&self, log_start: Epoch) -> bool {
         self.is_answering() && !self.has_unacknowledged() && self.log_start < log_start
+    }
+
+    /// A member in a store writes nothing, so it measures its room only when it follows that. Returns whether it should now.
+    pub fn is_due_to_measure(&mut self, cx: &Context, written: u64, is_trimmed: bool) -> bool {
+        let Some(DiskRoom::Left(RoomLeft { free, log, .. })) = self.room else { return false };
+        let is_due = written - self.measured_at > free / 32 || is_trimmed && is_short(cx, free, log);
+        self.measured_at = if is_due { written } else { self.measured_at };
+        is_due
+    }
+
+    pub fn tell_of_trim(&mut self, cx: &mut Context, progress: Progress) {
+        if self.room == Some(DiskRoom::Spent) && self.is_attached() && self.log_start < progress.log_start {
+            self.log_start = progress.log_start;
+            cx.send(self.member, ToLogServer::Trim(Box::new(progress)));
+        }
     }
 
     pub fn note_sent(&mut self, dealt: Dealt, log_start: Epoch) {

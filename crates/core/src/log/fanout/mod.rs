@@ -54,8 +54,6 @@ pub(super) struct Fanout {
     progress: Option<Progress>,
     /// The log start as of the last epoch of the live view. Members that keep up have heard of it.
     announced_start: Epoch,
-    /// The size of all shards' tables together, once an epoch has reported it.
-    table_bytes: Option<u64>,
     state: CellState,
     told: CellState,
     /// When to tell the aggregators what has changed.
@@ -82,7 +80,6 @@ impl Fanout {
             quorum: Quorum::new(view, &view.cells[cell], need),
             progress: None,
             announced_start: Epoch(0),
-            table_bytes: None,
             state: CellState::default(),
             told: CellState::default(),
             tell_at: Time::NEVER,
@@ -114,10 +111,6 @@ impl Fanout {
 
     fn log_start(&self) -> Epoch {
         self.progress.map_or(Epoch(0), |progress| progress.log_start)
-    }
-
-    pub fn table_bytes(&self) -> Option<u64> {
-        self.table_bytes
     }
 
     /// The sum of all cells' states.
@@ -169,15 +162,18 @@ impl Fanout {
                 cx.send_now(from, ToLogServer::HelloReply { to, owed });
                 if let Some(stream) = stream {
                     self.streams[stream].attach();
-                    self.store_kept_by(stream).into_iter().for_each(|it| self.dismiss_keeper(cx, view, it));
+                    self.store_kept_by(stream)
+                        .into_iter()
+                        .for_each(|it| self.dismiss_keeper(cx, view, it, false));
                     self.send_batches(cx, view, stream);
                     self.review_cell(cx);
                 }
             }
             (ToFanout::Stored(epochs), Some(stream)) => self.count(cx, view, stream, &epochs),
-            (ToFanout::InStore(id, prepared), Some(stream)) => {
+            (ToFanout::InStore { store, prepared, wants_seat }, Some(stream)) => {
                 self.streams[stream].prepared = prepared.filter(|tenure| tenure.view == view.id);
-                self.note_store(cx, view, stream, id)
+                self.streams[stream].wants_seat = wants_seat;
+                self.note_store(cx, view, stream, store)
             }
             (ToFanout::Bookmarked(tenure, epoch), Some(stream)) => {
                 self.note_bookmark(cx, stream, tenure, epoch)
@@ -186,23 +182,21 @@ impl Fanout {
                 .store_in(stream, tenure)
                 .into_iter()
                 .for_each(|store| self.note_kept(cx, view, store, epoch)),
-            (ToFanout::Resigned(tenure), Some(stream)) => self
+            (ToFanout::Resigned { tenure, lacks_room }, Some(stream)) => self
                 .store_in(stream, tenure)
                 .into_iter()
-                .for_each(|store| self.dismiss_keeper(cx, view, store)),
+                .for_each(|store| self.dismiss_keeper(cx, view, store, lacks_room)),
             (ToFanout::Needs(lack), Some(stream)) => {
                 self.streams[stream].lack = lack.map(|lack| (lack, Remedy::Undecided));
                 self.review_cell(cx);
             }
-            (ToFanout::Room { free, log }, Some(stream)) => {
-                self.streams[stream].room = Some((free, log));
+            (ToFanout::Room(room), Some(stream)) => {
+                (self.streams[stream].room, self.streams[stream].measured_at) =
+                    (Some(room), self.ledger.written);
                 self.review_cell(cx);
             }
-            (ToFanout::Stored(_) | ToFanout::Needs(_) | ToFanout::Room { .. }, None) => {}
-            (
-                ToFanout::InStore(..) | ToFanout::Bookmarked(..) | ToFanout::Kept(..) | ToFanout::Resigned(_),
-                None,
-            ) => {}
+            (ToFanout::Stored(_) | ToFanout::Needs(_) | ToFanout::Room(_) | ToFanout::Kept(..), None) => {}
+            (ToFanout::InStore { .. } | ToFanout::Bookmarked(..) | ToFanout::Resigned { .. }, None) => {}
             (ToFanout::Report(report), _) => cx.send(view.root, ToRoot::Report(from, report)),
             (ToFanout::Fetch(members, fetch), _) if from == view.root => {
                 self.fetches.ask(cx, members, &fetch)
@@ -232,7 +226,7 @@ impl Fanout {
     pub fn link_broken(&mut self, cx: &mut Context, view: &View, peer: NodeId) {
         let Ok(member) = self.streams.binary_search_by_key(&peer, |stream| stream.member) else { return };
         if self.streams[member].break_off() {
-            self.store_kept_by(member).into_iter().for_each(|store| self.dismiss_keeper(cx, view, store));
+            self.store_kept_by(member).into_iter().for_each(|it| self.dismiss_keeper(cx, view, it, false));
             self.review_cell(cx);
             self.plan_check(cx);
         }
@@ -265,6 +259,7 @@ impl Fanout {
         }
         self.choose_remedies(cx, view);
         self.heed_spare_disk(cx);
+        self.tell_of_trim(cx);
         cx.quorum_is_in_stores = usize::from(self.quorum.cluster.in_stores) >= self.quorum.need;
         if cx.now >= self.check_at {
             self.check(cx, view);
@@ -305,13 +300,10 @@ impl Fanout {
                 1
             };
             self.ledger.add(epoch, slot.block_lens().sum::<usize>() as u64, fragments as u64, sharers);
-            self.table_bytes = slot
-                .cell_fragments
-                .iter()
-                .flatten()
-                .map(|cell_fragments| cell_fragments.table_bytes)
-                .reduce(u64::saturating_add);
-            self.follow_tables(cx);
+            let sizes = slot.cell_fragments.iter().flatten().map(|it| (it.table_bytes, it.rebuilding));
+            if self.rooms.note_tables(sizes, view.shards.len()) {
+                self.review_cell(cx);
+            }
             self.announced_start = self.log_start();
             self.send_to_all(cx, view);
         }
@@ -346,7 +338,7 @@ impl Fanout {
                 continue;
             }
             let awaits_keeper =
-                cx.now < self.stores_open_by && stream.awaits_first_tenure(&self.stores, epoch);
+                cx.now < self.stores_open_by && stream.awaits_first_tenure(cx, &self.stores, epoch);
             if awaits_keeper || slot.common.is_none() && !cx.may_copy() {
                 stream.is_put_off = true;
                 break;

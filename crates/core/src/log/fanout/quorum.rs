@@ -6,7 +6,7 @@
 
 use super::aggregators::Aggregators;
 use crate::context::Context;
-use crate::types::messages::{CellState, Shortage, ToFanout};
+use crate::types::messages::{CellState, Shortage, ToFanout, TrimStep};
 use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
@@ -100,6 +100,7 @@ impl Quorum {
                 needy: all.needy.saturating_add(cell.needy),
                 needs: all.needs.max(cell.needs),
                 trims_to: all.trims_to.max(cell.trims_to),
+                step: all.step.into_iter().chain(cell.step).reduce(TrimStep::and),
                 shortage: all.shortage.into_iter().chain(cell.shortage).reduce(Shortage::and),
                 memory: all.memory.and(cell.memory),
             });

@@ -7,7 +7,7 @@ use super::Fanout;
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::types::disk::ALIGN;
-use crate::types::messages::{Lack, ToLogServer};
+use crate::types::messages::{Lack, ToLogServer, TrimStep};
 use crate::types::recovery_point::before;
 use crate::types::view::View;
 use crate::types::{Epoch, Rare};
@@ -65,10 +65,11 @@ impl Fanout {
         }
     }
 
-    /// The log is trimmed only as far as every home goes, so they must hear of a cell in which it is too long.
-    pub fn ask_for_trim(&mut self, cx: &Context, log_start: Epoch) {
-        if std::mem::replace(&mut self.state.trims_to, log_start) != log_start {
-            self.tell_at = cx.now;
+    /// The log is trimmed only as far as every home goes, so they must hear of a cell in which it is too long, and of each
+    /// other's next `step`.
+    pub fn ask_for_trim(&mut self, cx: &Context, trims_to: Epoch, step: Option<TrimStep>) {
+        if (self.state.trims_to, self.state.step) != (trims_to, step) {
+            (self.state.trims_to, self.state.step, self.tell_at) = (trims_to, step, cx.now);
         }
     }
 
@@ -96,10 +97,5 @@ impl Fanout {
         let checkpoint = tables * view.members.len() as f64 / k;
         let least = (ALWAYS_CHEAP * cx.settings.limits.segment_bytes) as f64;
         (if epochs == 0.0 { 0.0 } else { repair }, checkpoint, least)
-    }
-
-    /// Not while a table is being rebuilt, when no checkpoint could end either.
-    pub fn known_table_bytes(&self) -> Option<u64> {
-        self.table_bytes.filter(|&bytes| bytes != u64::MAX)
     }
 }

@@ -7,7 +7,7 @@ use super::member_stream::MemberStream;
 use crate::context::Context;
 use crate::log::space::{Needs, is_cramped};
 use crate::types::disk::FileSystemId;
-use crate::types::messages::{LogMessage, Shortage};
+use crate::types::messages::{DiskRoom, LogMessage, Shortage};
 use crate::types::recovery_point::History;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId};
@@ -16,6 +16,9 @@ use std::collections::BTreeMap;
 pub(super) struct Rooms {
     /// What the rewrite that is under way takes of each member.
     for_rewrite: Option<u64>,
+    /// The size of all shards' tables together, once an epoch has reported it. With whether some were being rebuilt, and so
+    /// were taken to be as large as the others.
+    tables: Option<(u64, bool)>,
     /// The size of the tables by which the members were last judged.
     judged_by: u64,
     members: usize,
@@ -31,6 +34,7 @@ impl Rooms {
     pub fn new(view: &View) -> Rooms {
         Rooms {
             for_rewrite: None,
+            tables: None,
             judged_by: 0,
             members: view.members.len(),
             k: view.k,
@@ -44,9 +48,23 @@ impl Rooms {
         self.for_rewrite.is_some_and(|needed| stream.room_for_rewrite < needed)
     }
 
+    /// From each hub's word with an epoch. Returns whether the members must be judged again.
+    pub fn note_tables(&mut self, sizes: impl Iterator<Item = (u64, u16)>, shards: usize) -> bool {
+        let (bytes, rebuilding) = sizes
+            .fold((0u64, 0), |all, (bytes, more)| (all.0.saturating_add(bytes), all.1 + usize::from(more)));
+        let whole = shards.saturating_sub(rebuilding).max(1);
+        let bytes = bytes.saturating_add((bytes / whole as u64).saturating_mul(rebuilding as u64));
+        self.tables = Some((bytes, rebuilding > 0));
+        let has_changed = bytes.abs_diff(self.judged_by) > self.judged_by / 64;
+        self.judged_by = if has_changed { bytes } else { self.judged_by };
+        has_changed
+    }
+
     fn shortage_of(&self, cx: &Context, needs: Needs, stream: &MemberStream) -> Option<Shortage> {
-        let (free, log) = stream.room.filter(|_| stream.is_answering())?;
-        needs.shortage(free, log, is_cramped(cx, free, self.members, self.k))
+        match stream.room.filter(|_| stream.is_answering())? {
+            DiskRoom::Left(left) => needs.shortage(left, is_cramped(cx, left.free, self.members, self.k)),
+            DiskRoom::Spent => Some(Shortage::OF_SPENT_DISK),
+        }
     }
 }
 
@@ -93,13 +111,18 @@ impl Fanout {
         }
     }
 
-    /// While a table is being rebuilt, its size is not known.
-    pub(super) fn follow_tables(&mut self, cx: &Context) {
-        let old = self.rooms.judged_by;
-        if let Some(new) = self.table_bytes.filter(|&new| new != u64::MAX && new.abs_diff(old) > old / 64) {
-            self.rooms.judged_by = new;
-            self.review_cell(cx);
-        }
+    /// It may be a guess.
+    pub fn table_bytes(&self) -> Option<u64> {
+        self.rooms.tables.map(|(bytes, _)| bytes)
+    }
+
+    /// Not while a table is being rebuilt, when no checkpoint could end either.
+    pub fn known_table_bytes(&self) -> Option<u64> {
+        self.table_bytes().filter(|_| !self.guesses_table_bytes())
+    }
+
+    pub fn guesses_table_bytes(&self) -> bool {
+        self.rooms.tables.is_some_and(|(_, is_guess)| is_guess)
     }
 
     /// Those of this cell that have no room for more data.

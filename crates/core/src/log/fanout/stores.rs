@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::log::shared::layout::{self, FOLLOW_EVERY};
 use crate::log::space;
 use crate::types::disk::{StoreId, Tenure};
-use crate::types::messages::{Pack, ToLogServer};
+use crate::types::messages::{DiskRoom, Pack, ToLogServer};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::ViewTag;
 use crate::types::view::View;
@@ -26,7 +26,7 @@ use std::time::Duration;
 impl Fanout {
     pub(super) fn note_store(&mut self, cx: &mut Context, view: &View, member: usize, id: StoreId) {
         if self.streams[member].share.is_some() || !self.streams[member].is_attached() {
-            return;
+            return self.send_batches(cx, view, member);
         }
         let store = self.stores.iter().position(|store| store.id == id).unwrap_or_else(|| {
             self.stores.push(StoreStream::new(id));
@@ -49,6 +49,7 @@ impl Fanout {
         for (index, store) in self.stores.iter_mut().enumerate().filter(|(_, store)| store.keeping.is_none())
         {
             let sharers = self.streams.iter().filter(|it| it.is_answering() && it.store() == Some(index));
+            let has_takers = sharers.clone().any(|stream| stream.may_be_seated(cx));
             let is_own = cx.store == Some(store.id) && store.last_keeper.is_none();
             let sharers = sharers.map(|stream| stream.member).filter(|&member| member == cx.me || !is_own);
             // Those after the last one come first.
@@ -57,7 +58,7 @@ impl Fanout {
                 let prepared =
                     self.streams.iter_mut().find(|it| it.member == keeper).and_then(|it| it.prepared.take());
                 let tenure = prepared.unwrap_or_else(|| Tenure { view: view.id, id: cx.rng.u64(..) });
-                store.appoint(cx, tenure, keeper);
+                store.appoint(cx, tenure, keeper, has_takers);
             }
         }
         if !self.stores.is_empty() {
@@ -66,13 +67,13 @@ impl Fanout {
     }
 
     /// Its members are sent again whatever they have not been counted for, and write that themselves.
-    pub(super) fn dismiss_keeper(&mut self, cx: &mut Context, view: &View, store: usize) {
+    pub(super) fn dismiss_keeper(&mut self, cx: &mut Context, view: &View, store: usize, lacks_room: bool) {
         let log_start = self.log_start();
         let Some(&Keeping { tenure, confirmed: marked, took, .. }) = self.stores[store].keeping.as_ref()
         else {
             return;
         };
-        self.stores[store].dismiss(cx, log_start);
+        self.stores[store].dismiss(cx, log_start, lacks_room);
         for member in 0..self.streams.len() {
             if self.streams[member].store() == Some(store) {
                 // The keeper may have failed because the store is gone or put back, and no later offer would make them look.
@@ -101,9 +102,13 @@ impl Fanout {
     /// Offers a member its store's tenure, once it has been sent all the epochs before its first slice.
     pub(super) fn offer_store(&mut self, cx: &mut Context, member: usize) {
         let (stream, first) = (&mut self.streams[member], self.first.unwrap_or_default());
+        let wants_seat = stream.may_be_seated(cx);
         let Some((store, share)) = &mut stream.share else { return };
-        let Some(keeping) = self.stores[*store].keeping.as_mut().filter(|it| it.is_ready) else { return };
+        let StoreStream { keeping, seat_at, .. } = &mut self.stores[*store];
+        let Some(keeping) = keeping.as_mut().filter(|it| it.is_ready) else { return };
         if let PlaceInStore::Waiting = share
+            && wants_seat
+            && cx.now >= *seat_at
             && let Some(seat) = keeping.seat_of(member)
         {
             *share = PlaceInStore::Seated { seat, from: keeping.next.max(first) };
@@ -182,7 +187,10 @@ impl Fanout {
             // The hub's own log sets the pace of its checkpoints.
             let is_awaited = is_trimmed && (stream.member == cx.me || stream.lack.is_some())
                 || stream.lack.is_some_and(|(lack, _)| stream.followed.next() < lack.end);
-            if is_awaited || turns(confirmed) > turns(was) {
+            if stream.is_due_to_measure(cx, self.ledger.written, is_trimmed)
+                || is_awaited
+                || turns(confirmed) > turns(was)
+            {
                 stream.tell_to_follow(cx, confirmed, took);
             }
         }
@@ -197,6 +205,17 @@ impl Fanout {
             }
         }
         self.retire();
+    }
+
+    /// To those who get no epochs, which would tell them.
+    pub(super) fn tell_of_trim(&mut self, cx: &mut Context) {
+        let Some(progress) = self.progress() else { return };
+        let is_short = space::is_short(cx, self.quorum.cluster.least_room(), self.ledger.log_bytes());
+        let keepings = self.stores.iter_mut().filter_map(|store| store.keeping.as_mut());
+        keepings.for_each(|keeping| keeping.tell_of_trim(cx, progress, self.slots.is_empty(), is_short));
+        if self.state.shortage.is_some_and(|it| it.full > 0) {
+            self.streams.iter_mut().for_each(|stream| stream.tell_of_trim(cx, progress));
+        }
     }
 
     /// Counts the members whose packs are marked.
@@ -236,7 +255,7 @@ impl Fanout {
         let mut is_unsettled = false;
         for store in 0..self.stores.len() {
             if self.stores[store].keeping.as_ref().is_some_and(|keeping| keeping.has_failed(cx)) {
-                self.dismiss_keeper(cx, view, store);
+                self.dismiss_keeper(cx, view, store, false);
             }
             let mut sharers = self.streams.iter_mut().filter(|stream| stream.store() == Some(store));
             let Some(keeping) = &mut self.stores[store].keeping else {
@@ -275,14 +294,23 @@ impl Fanout {
 
 impl MemberStream {
     /// Whether that epoch will be in a pack of its store's first keeper in this view, if all goes well.
-    pub fn awaits_first_tenure(&self, stores: &[StoreStream], epoch: Epoch) -> bool {
+    pub fn awaits_first_tenure(&self, cx: &Context, stores: &[StoreStream], epoch: Epoch) -> bool {
         self.share.filter(|&(store, _)| stores[store].last_keeper.is_none()).is_some_and(|(_, share)| {
             match share {
-                PlaceInStore::Waiting => true,
+                PlaceInStore::Waiting => self.may_be_seated(cx),
                 PlaceInStore::Seated { from, .. } | PlaceInStore::Offered(from) => from <= epoch,
                 PlaceInStore::Joined(_) => false,
             }
         })
+    }
+
+    /// A keeper with no room for a pack resigns, and the next needs room for its marks. So one that only frees files is better.
+    fn may_be_seated(&self, cx: &Context) -> bool {
+        self.wants_seat
+            && match self.room {
+                Some(DiskRoom::Left(left)) => left.free >= cx.settings.limits.segment_bytes / 2,
+                room => room.is_none(),
+            }
     }
 
     /// Makes sure that the member will be heard after the last epoch that was dealt to it.

@@ -17,6 +17,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// While the feed is off it has only messages, and keeps at most so many bytes of them.
 const MESSAGE_BYTES: u64 = 32 << 20;
+/// However short the disks, the feed may have so small a part of their room for tables, since readers that keep up need some.
+const LEAST_PART: u64 = 8;
 /// What it has from before then goes at this age. Among that may be messages that are still on their way.
 const LEFTOVER_MS: u64 = 3000;
 
@@ -42,7 +44,7 @@ impl Retention {
         self.time
     }
 
-    /// Returns about `most` writes at most, which must go in the `open` epoch.
+    /// Returns about `most` writes at most, which must go in the `open` epoch. All tables together should fit in the `room`.
     pub fn look<'a>(
         &mut self,
         cx: &mut Context,
@@ -50,9 +52,11 @@ impl Retention {
         shards: impl Iterator<Item = &'a Replica> + Clone,
         (applied, open): (Epoch, Epoch),
         most: usize,
+        room: Option<u64>,
     ) -> Vec<(ObjectId, Value)> {
         let (mut writes, mut may_keep_any) = (Vec::new(), false);
-        let surplus = last_surplus(view, shards.clone(), most);
+        let keep_bytes = room.map_or(u64::MAX, |room| room_beside_data(cx, view, shards.clone(), room));
+        let surplus = last_surplus(view, shards.clone(), most, keep_bytes.min(view.feed.policy.keep_bytes));
         for shard in shards {
             may_keep_any |=
                 !shard.is_complete() && view.feed.is_on() || shard.objects.census.chunks.kept_bytes() > 0;
@@ -69,13 +73,29 @@ impl Retention {
     }
 }
 
+/// What the whole feed may keep, if the other homes' shards have as much data as these.
+fn room_beside_data<'a>(
+    cx: &Context,
+    view: &View,
+    shards: impl Iterator<Item = &'a Replica>,
+    room: u64,
+) -> u64 {
+    let data = shards
+        .filter(|shard| shard.is_complete())
+        .map(|it| it.objects.bytes() - it.objects.census.chunks.bytes);
+    let (count, bytes) = data.fold((0, 0), |(count, all), bytes| (count + 1, all + bytes));
+    let least = room / LEAST_PART + cx.settings.limits.segment_bytes / 4;
+    room.saturating_sub(bytes * view.shards.len() as u64 / count.max(1)).max(least)
+}
+
 /// The newest piece that the home has no room for. It weighs its shards together: one's share may be less than a piece.
 fn last_surplus<'a>(
     view: &View,
     shards: impl Iterator<Item = &'a Replica> + Clone,
     most: usize,
+    keep_bytes: u64,
 ) -> Option<(Epoch, ObjectId)> {
-    let all_bytes = view.feed.policy.keep_bytes.min(if view.feed.is_on() { u64::MAX } else { MESSAGE_BYTES });
+    let all_bytes = keep_bytes.min(if view.feed.is_on() { u64::MAX } else { MESSAGE_BYTES });
     let indexes = shards.filter(|shard| shard.is_complete()).map(|shard| &shard.objects.census.chunks);
     let share = all_bytes / view.shards.len() as u64 * indexes.clone().count() as u64;
     let mut surplus =

@@ -1,13 +1,12 @@
 //! The rolling checkpoint, which keeps the log short.
 //!
-//! A *checkpoint* walks a shard's table and logs again every object that was last logged before some target
-//! epoch. After that the shard needs nothing before the target. The target is near the log's old end, where
+//! A *checkpoint* walks a home's tables, one after another, and logs again every object that was last logged before some target
+//! epoch. After that its shards need nothing before the target. The target is near the log's old end, where
 //! most objects have been overwritten since, so a checkpoint adds few bytes.
 //!
 //! The table lags the log: other hubs may have written or deleted an object in epochs that this home has not
 //! applied yet. So an entry from a table as of epoch s belongs to the start of s + 1, wherever it is stored.
 
-use super::slice::Slice;
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::log::block::weight;
@@ -23,6 +22,8 @@ use crate::types::planted::Bug;
 use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
+use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeSet;
 
 /// Roughly how many objects that need no logging a checkpoint may skip in one epoch: one for so many bytes that it may log.
 const BYTES_PER_SKIP: usize = 16;
@@ -32,25 +33,30 @@ const HURRIED_EPOCH_BYTES: usize = 12 << 20;
 /// Within that, a hurried checkpoint takes no more epochs than this, however large the table.
 const HURRIED_EPOCHS: u64 = 1024;
 
+/// Where disks are tight, a hurried checkpoint adds at least so much to an epoch, which wastes up to a page on each disk.
+const PRESSED_PAGES: usize = 64;
 /// The most for each byte that transactions write, where the log is so short that most of what it trims must be logged again.
 const PRESSED_PACE: f64 = 8.0;
 
 /// A log that begins a view so far over its budget has seen views end before their checkpoints had kept pace.
 const ARREARS_FROM: f64 = 0.25;
 
-/// The checkpoint of one shard.
+/// The checkpoint of one home.
+#[derive(Default)]
 pub(super) struct Checkpointer {
-    /// The blocks from this epoch on rebuild the shard.
+    /// The blocks from this epoch on rebuild its shards.
     pub log_start: Epoch,
-    checkpoint: Option<Checkpoint>,
-    /// The last slice that it has heeded, and where that ends.
-    slice_end: Option<(Measured, Option<Epoch>)>,
+    /// With the place among those shards that it has come to.
+    checkpoint: Option<(usize, Walk)>,
 }
 
-/// The log's start and the least room, when a slice was measured.
-type Measured = (Epoch, u64);
+/// Logs every object of one table for a new log id, but for those that the recovered tail writes.
+pub(super) struct Rewrite {
+    walk: Walk,
+    in_tail: BTreeSet<ObjectId>,
+}
 
-struct Checkpoint {
+struct Walk {
     target: Epoch,
     /// Where the part begins that it walks next, if there is one.
     next_part: Option<ObjectId>,
@@ -58,6 +64,8 @@ struct Checkpoint {
     due: Vec<ObjectId>,
     /// Bytes that it may still log. One large object can overdraw it.
     credit: isize,
+    /// Objects that it may still pass over in this epoch.
+    skips: isize,
 }
 
 /// How far the log should be trimmed, and how fast.
@@ -78,7 +86,7 @@ pub(in crate::log) struct TrimTarget {
     /// Once the log is trimmed to this epoch, all members are caught up, and all of it is coded for them.
     needed: Epoch,
     /// How far the next checkpoint may go, if disk space is short.
-    slice: Option<(Measured, Option<Slice>)>,
+    pub step_end: Option<Epoch>,
     /// Whether a member's disk is so full that the log must be held at its least budget.
     is_pressed: bool,
     /// What a checkpoint must log for each byte of writes, to end before the room does.
@@ -91,85 +99,91 @@ pub(in crate::log) struct TrimTarget {
 
 impl Checkpointer {
     pub fn new(log_start: Epoch) -> Checkpointer {
-        Checkpointer { log_start, checkpoint: None, slice_end: None }
+        Checkpointer { log_start, checkpoint: None }
     }
 
-    /// Logs every object, for a new log id.
-    pub fn rewriting(log_start: Epoch) -> Checkpointer {
-        Checkpointer { log_start, checkpoint: Some(Checkpoint::to(ENDLESS)), slice_end: None }
+    pub fn is_under_way(&self) -> bool {
+        self.checkpoint.is_some()
     }
 
-    /// The checkpoint's next entries. The shard has taken `written` bytes of writes since the last call.
+    /// The checkpoint's next entries for each table. Each comes with the bytes of writes that it has taken since the last call.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         view: &View,
         trim: &TrimTarget,
-        replica: &Replica,
-        written: usize,
-    ) -> Vec<CheckpointEntry> {
-        // A rebuild holds the log's start where it is.
-        if !replica.is_complete() {
-            return Vec::new();
+        tables: &[(&Replica, usize)],
+    ) -> SmallVec<[Vec<CheckpointEntry>; 1]> {
+        let mut entries = smallvec![Vec::new(); tables.len()];
+        // A rebuild holds the log's start where it is. And an entry that belongs to an epoch before the target would be trimmed with it.
+        let furthest =
+            tables.iter().map(|(table, _)| table.is_complete().then(|| table.through.next())).min();
+        let Some(furthest) = furthest.flatten() else { return entries };
+        let end = trim.step_end.unwrap_or(ENDLESS);
+        // What it has walked so far owes nothing to the epochs before any earlier target either.
+        self.checkpoint.iter_mut().for_each(|(_, walk)| walk.target = walk.target.min(end));
+        self.checkpoint.take_if(|(_, walk)| walk.target <= self.log_start);
+        let targets = [trim.target, trim.needed].into_iter().map(|target| target.min(end));
+        if let Some(target) = targets.filter(|&it| it <= furthest).max().filter(|&it| it > self.log_start) {
+            self.checkpoint.get_or_insert_with(|| (0, Walk::to(target)));
         }
-        let end = self.follow_slice(trim, replica);
-        // An entry that belongs to an epoch before the target would be trimmed with it.
-        let targets = [trim.target, trim.needed].map(|target| target.min(end));
-        let targets = targets.into_iter().filter(|&target| target <= replica.through.next());
-        if let Some(target) = targets.max().filter(|&target| target > self.log_start) {
-            self.checkpoint.get_or_insert_with(|| Checkpoint::to(target));
+        let Some((place, walk)) = &mut self.checkpoint else { return entries };
+        let allowance = |&(table, written): &(&Replica, usize)| {
+            trim.allowance(cx, view, written, self.log_start, table.objects.bytes())
+        };
+        walk.allow(tables.iter().map(allowance).sum(), tables.len(), trim.is_pressed);
+        while let Some((table, _)) = tables.get(*place) {
+            if !walk.step(table, table.through.next(), &mut entries[*place]) {
+                return entries;
+            }
+            (*place, walk.next_part) = (*place + 1, Some(ObjectId(0)));
         }
-        let mut entries = Vec::new();
-        let Some(checkpoint) = &mut self.checkpoint else { return entries };
-        let allowance = trim.allowance(cx, view, written, self.log_start, replica.objects.bytes());
-        if checkpoint.step(replica, allowance, &mut entries) {
-            cx.reached(Rare::CheckpointFinished);
-            self.log_start = checkpoint.target;
-            self.checkpoint = None;
-        }
-        entries
-    }
-
-    /// Returns the furthest target that there is room for. A checkpoint that is under way is cut down to that: what it
-    /// has walked so far owes nothing to the epochs before any earlier target either.
-    fn follow_slice(&mut self, trim: &TrimTarget, replica: &Replica) -> Epoch {
-        let Some((measured, Some(slice))) = trim.slice else { return ENDLESS };
-        self.slice_end.take_if(|(known, _)| *known != measured);
-        let (_, end) = self.slice_end.get_or_insert_with(|| (measured, slice.end(replica, self.log_start)));
-        let end = end.unwrap_or(ENDLESS);
-        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.target = checkpoint.target.min(end));
-        self.checkpoint.take_if(|checkpoint| checkpoint.target <= self.log_start);
-        end
-    }
-
-    /// The next `bytes` of a rewrite, or a little more.
-    pub fn rewrite(&mut self, replica: &Replica, bytes: usize) -> Vec<CheckpointEntry> {
-        let mut entries = Vec::new();
-        self.checkpoint.take_if(|checkpoint| checkpoint.step(replica, bytes, &mut entries));
+        cx.reached(Rare::CheckpointFinished);
+        (self.log_start, self.checkpoint) = (walk.target, None);
         entries
     }
 }
 
-impl Checkpoint {
-    fn to(target: Epoch) -> Checkpoint {
-        Checkpoint { target, next_part: Some(ObjectId(0)), due: Vec::new(), credit: 0 }
+impl Rewrite {
+    pub fn new(in_tail: BTreeSet<ObjectId>) -> Rewrite {
+        Rewrite { walk: Walk::to(ENDLESS), in_tail }
     }
 
-    /// Returns whether the checkpoint is over.
-    fn step(&mut self, replica: &Replica, allowance: usize, entries: &mut Vec<CheckpointEntry>) -> bool {
-        self.credit = self.credit.min(0).saturating_add_unsigned(allowance);
-        let (mut skipped, most_skipped) =
-            (0, (allowance / BYTES_PER_SKIP).clamp(SKIPS_PER_EPOCH.0, SKIPS_PER_EPOCH.1));
+    /// The next `bytes`, or a little more. Nothing writes these objects before the view is live, so each belongs to the very
+    /// `epoch` that stores it, and a later checkpoint can take them a few epochs at a time.
+    pub fn advance(&mut self, replica: &Replica, epoch: Epoch, bytes: usize) -> Vec<CheckpointEntry> {
+        let mut entries = Vec::new();
+        self.walk.allow(bytes, 1, true);
+        self.walk.step(replica, epoch, &mut entries);
+        entries.retain(|entry| !self.in_tail.contains(&entry.object));
+        entries
+    }
+}
+
+impl Walk {
+    fn to(target: Epoch) -> Walk {
+        Walk { target, next_part: Some(ObjectId(0)), due: Vec::new(), credit: 0, skips: 0 }
+    }
+
+    /// For the next epoch. Where it `is_pressed`, the disks cannot afford many epochs that only pass objects over.
+    fn allow(&mut self, bytes: usize, tables: usize, is_pressed: bool) {
+        let (least, most) = SKIPS_PER_EPOCH;
+        let skips = if is_pressed { most } else { (bytes / BYTES_PER_SKIP).max(least * tables).min(most) };
+        (self.credit, self.skips) = (self.credit.min(0).saturating_add_unsigned(bytes), skips as isize);
+    }
+
+    /// The entries belong to the start of that `epoch`. Returns whether it has come to the table's end.
+    fn step(&mut self, replica: &Replica, epoch: Epoch, entries: &mut Vec<CheckpointEntry>) -> bool {
         loop {
             let Some(&object) = self.due.last() else {
-                let Some(from) = self.next_part.filter(|_| skipped <= most_skipped) else {
+                let Some(from) = self.next_part.filter(|_| self.skips >= 0) else {
                     return self.next_part.is_none();
                 };
                 let (part, next_part) = replica.objects.part_from(from);
                 for (object, stored) in part {
                     match stored.logged() < self.target {
                         true => self.due.push(object),
-                        false => skipped += 1,
+                        false => self.skips -= 1,
                     }
                 }
                 self.next_part = next_part;
@@ -184,8 +198,7 @@ impl Checkpoint {
             self.due.pop();
             if let Some(stored) = replica.objects.get(object).filter(|stored| stored.logged() < self.target) {
                 self.credit -= weight(stored.bytes()) as isize;
-                let (epoch, value) = (replica.through.next(), stored.to_value());
-                entries.push(CheckpointEntry { object, epoch, value });
+                entries.push(CheckpointEntry { object, epoch, value: stored.to_value() });
             }
         }
     }
@@ -221,20 +234,10 @@ impl TrimTarget {
             self.target = targets[0].max(targets[1]);
         }
         self.target = self.target.max(cluster.trims_to);
-        if needs.forbids_checkpoint(cluster.shortage) {
-            (self.needed, self.target) = Default::default();
-        }
         self.is_pressed = self.excess > 0.0 && cluster.shortage.is_some_and(|it| it.tight > 0);
         self.least_pace = needs.pace(cluster.shortage).min(PRESSED_PACE);
         self.largest_step =
             needs.largest_step(cluster.shortage).map(|bytes| bytes * view.k / view.shards.len());
-        // A slice takes a third of the room, or twice that. So if less than a quarter is left, it was measured wrongly.
-        let room = cluster.least_room();
-        if self.needed.max(self.target) <= log_start {
-            self.slice = None;
-        } else if self.slice.is_none_or(|((from, was), _)| from != log_start || room < was / 4) {
-            self.slice = Some(((log_start, room), Slice::measure(store, room, table_bytes / view.k as u64)));
-        }
     }
 
     /// How many bytes a checkpoint may add to an epoch that writes `written` to its shard.
@@ -259,6 +262,7 @@ impl TrimTarget {
         let steady = steady.max((share * (pace / (1.0 + pace)).min(0.5)) as usize);
         // A checkpoint for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
+        let fill = if self.is_pressed { fill.max(PRESSED_PAGES * page) } else { fill };
         let hurried =
             fill.min(cx.settings.limits.window_bytes).max(page).saturating_sub(written).max(written / 4);
         let hurried = if self.needed > log_start || self.is_pressed { hurried } else { 0 };

@@ -6,20 +6,25 @@
 //! Invariant: no epoch is durable that is [`LONGEST_LEAD`] or more ahead of the next that some home must merge.
 
 pub(crate) mod checkpoint;
-mod slice;
+mod step;
 
 use super::fanout::Fanout;
 use super::replica::{Replica, Replicas};
 use super::scatter::Scatter;
+use super::space::Needs;
 use super::store::FragmentStore;
 use super::{block, standby};
 use crate::context::Context;
-use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, Writes};
+use crate::types::messages::{
+    CellFragments, CellState, CheckpointEntry, Plan, ShardUpdate, TrimStep, Writes,
+};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
 use crate::types::{Epoch, Value};
-use checkpoint::{Checkpointer, TrimTarget};
+use checkpoint::{Checkpointer, Rewrite, TrimTarget};
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
+use step::StepOffer;
 
 /// How many epochs of the recovered tail may be in flight at once. They can be large.
 const CARRY_WINDOW: u64 = 4;
@@ -38,13 +43,17 @@ pub(super) struct Home {
     carried: Epoch,
     /// The writes of epochs that some hubs have closed, and how many hubs that is.
     closing: BTreeMap<Epoch, (Writes, usize)>,
+    checkpointer: Checkpointer,
+    step: StepOffer,
+    /// Where the log started as the view began.
+    opening_start: Epoch,
     pub trim: TrimTarget,
     pub scatter: Scatter,
 }
 
 struct ShardLog {
     shard: usize,
-    checkpointer: Checkpointer,
+    rewrite: Option<Rewrite>,
     /// The tail's updates that have yet to be carried.
     tail: VecDeque<ShardUpdate>,
     /// The checkpoint's entries in each epoch that this hub has logged and not merged.
@@ -62,6 +71,9 @@ impl Home {
             next_merge: Epoch(1),
             carried: Epoch(0),
             closing: BTreeMap::new(),
+            checkpointer: Checkpointer::default(),
+            step: StepOffer::default(),
+            opening_start: Epoch(0),
             trim: TrimTarget::default(),
             scatter: Scatter::new(view),
         }
@@ -84,19 +96,21 @@ impl Home {
     ) {
         (self.next_block, self.next_merge) = (plan.durable.next(), plan.durable.next());
         self.carried = carried;
+        self.opening_start = if plan.rewrite { self.next_block } else { plan.log_start };
+        self.checkpointer = Checkpointer::new(self.opening_start);
         for (shard, mut tail) in tails {
             let replica = replicas.own(shard, view.shards.len());
             let next_log_id = if plan.rewrite { ViewTag::of(view) } else { replica.log_id };
             replica.follow(ViewTag::of(view), next_log_id);
             standby::lead(cx, view, shard, replica);
-            let checkpointer = if plan.rewrite {
+            let rewrite = plan.rewrite.then(|| {
                 // The new log owes nothing to old checkpoints.
                 tail.iter_mut().for_each(|update| update.checkpoint.clear());
-                Checkpointer::rewriting(self.next_block)
-            } else {
-                Checkpointer::new(plan.log_start)
-            };
-            self.logs.push(ShardLog { shard, checkpointer, tail, unmerged: VecDeque::new(), written: 0 });
+                Rewrite::new(
+                    tail.iter().flat_map(|update| update.writes.to_vec()).map(|it| it.object).collect(),
+                )
+            });
+            self.logs.push(ShardLog { shard, rewrite, tail, unmerged: VecDeque::new(), written: 0 });
         }
     }
 
@@ -113,8 +127,8 @@ impl Home {
             let update = log.tail.pop_front().unwrap_or_else(|| {
                 let bytes =
                     if is_last { usize::MAX } else { rewrite_bytes(cx, view, replica.objects.bytes()) };
-                block::add_checkpoint(&mut block, &log.checkpointer.rewrite(replica, bytes));
-                ShardUpdate::default()
+                let entries = log.rewrite.as_mut().map(|it| it.advance(replica, self.next_block, bytes));
+                ShardUpdate { checkpoint: entries.unwrap_or_default(), ..ShardUpdate::default() }
             });
             block::add_writes(&mut block, &update.writes.to_vec());
             block::add_checkpoint(&mut block, &update.checkpoint);
@@ -160,13 +174,15 @@ impl Home {
             while self.merge_next(cx, view, replicas) {}
             let may_log = self.next_block.0 < self.next_merge.0 + LONGEST_LEAD;
             let Some(mut block) = self.closed_blocks.pop_front_if(|_| may_log) else { return };
-            if let Some(table_bytes) = fanout.table_bytes() {
+            if let Some(table_bytes) = fanout.known_table_bytes() {
                 self.trim.update(cx, view, store, fanout, table_bytes);
             }
-            for log in &mut self.logs {
-                let (replica, written) =
-                    (replicas.own(log.shard, view.shards.len()), std::mem::take(&mut log.written));
-                let entries = log.checkpointer.advance(cx, view, &self.trim, replica, written);
+            let written = self.logs.iter_mut().map(|log| (log.shard, std::mem::take(&mut log.written)));
+            let tables = written.map(|(shard, written)| (own_table(view, replicas, shard), written));
+            let tables: SmallVec<[_; 1]> = tables.collect();
+            let entries = self.checkpointer.advance(cx, view, &self.trim, &tables);
+            drop(tables);
+            for (log, entries) in self.logs.iter_mut().zip(entries) {
                 block::add_checkpoint(&mut block, &entries);
                 log.unmerged.push_back(entries);
             }
@@ -174,19 +190,48 @@ impl Home {
         }
     }
 
+    /// Returns this home's offer, and whether not even one step fits.
+    pub fn plan_step(
+        &mut self,
+        cx: &Context,
+        view: &View,
+        replicas: &Replicas,
+        store: &FragmentStore,
+        cluster: CellState,
+        needs: Needs,
+    ) -> (Option<TrimStep>, bool) {
+        let (room, log_start) = (cluster.least_room(), store.synced_progress().log_start);
+        let tables = self.logs.iter().map(|log| own_table(view, replicas, log.shard));
+        let offer = self.step.renew(
+            view,
+            tables.filter(|table| table.is_complete()),
+            store,
+            (room, cx.settings.limits.segment_bytes),
+        );
+        let least = cluster.step.into_iter().chain(offer).map(TrimStep::least_bytes).max().unwrap_or(0);
+        // One that has begun has taken its room, and frees it only at its end.
+        let has_begun = self.checkpointer.is_under_way() || self.checkpointer.log_start > log_start;
+        let is_blocked = needs.forbids_checkpoint(cluster.shortage) || least > room && !has_begun;
+        // Before format 32, a rewrite dated all its entries alike. They can only be logged again together, while that still fits.
+        if log_start == self.opening_start && least as f64 > needs.reserve() {
+            self.trim.wanted_start = self.trim.wanted_start.max(log_start.next());
+        }
+        let end = cluster.step.into_iter().chain(offer).map(|step| step.end).min();
+        self.trim.step_end = if is_blocked { Some(Epoch(0)) } else { end };
+        (offer, is_blocked)
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = usize> + Clone {
         self.logs.iter().map(|log| log.shard)
     }
 
     fn log_block(&mut self, cx: &mut Context, view: &View, replicas: &mut Replicas, block: Vec<u8>) {
-        let tables = self.shards().map(|shard| {
-            let replica = replicas.own(shard, view.shards.len());
-            if replica.is_complete() { replica.objects.bytes() } else { u64::MAX }
-        });
+        let tables = self.shards().map(|shard| own_table(view, replicas, shard));
         let heading = CellFragments {
             epoch: self.next_block,
-            log_start: self.logs.iter().map(|log| log.checkpointer.log_start).min(),
-            table_bytes: tables.fold(0, u64::saturating_add),
+            log_start: (!self.logs.is_empty()).then_some(self.checkpointer.log_start),
+            table_bytes: tables.clone().filter(|it| it.is_complete()).map(|it| it.objects.bytes()).sum(),
+            rebuilding: tables.filter(|table| !table.is_complete()).count() as u16,
             block_len: 0,
             fragments: Default::default(),
         };
@@ -226,6 +271,10 @@ impl ShardLog {
         }
         replica.push(update);
     }
+}
+
+fn own_table<'a>(view: &View, replicas: &'a Replicas, shard: usize) -> &'a Replica {
+    replicas.get(shard, view.shards.len()).expect("a shard's table is set up before its first block")
 }
 
 fn rewrite_bytes(cx: &Context, view: &View, table_bytes: u64) -> usize {

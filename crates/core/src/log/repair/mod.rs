@@ -175,7 +175,7 @@ fn own_spans(point: &RecoveryPoint, me: NodeId, epochs: Span) -> impl Iterator<I
 
 /// A member may have had room only because it missed those epochs. The checkpoint that is then left needs room too.
 fn has_room(cx: &Context, store: &FragmentStore) -> bool {
-    store.room_left(cx) > store.log_bytes() / 4 + 6 * cx.settings.limits.segment_bytes
+    store.room_left(cx, false).free > store.log_bytes() / 4 + 6 * cx.settings.limits.segment_bytes
 }
 
 /// The nearest first, and among those the ones that no commit waits for.

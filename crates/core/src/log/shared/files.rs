@@ -80,8 +80,9 @@ struct Leftover {
 
 impl OwnSegments {
     /// Unless the first was adopted with some length, it is short, so that it is soon ready.
-    pub fn new(cx: &mut Context, tenure: Tenure, adopted: Option<u64>) -> OwnSegments {
-        let open = KeptSegment { segment: 0, len: adopted.unwrap_or(cx.settings.limits.segment_bytes) };
+    pub fn new(cx: &mut Context, tenure: Tenure, adopted: Option<u64>, expects_packs: bool) -> OwnSegments {
+        let len = adopted.unwrap_or(if expects_packs { cx.settings.limits.segment_bytes } else { 0 });
+        let open = KeptSegment { segment: 0, len };
         let segments = OwnSegments {
             tenure,
             open,
@@ -114,9 +115,10 @@ impl OwnSegments {
         File::Kept(StoreFile::Segment(self.tenure, self.open.segment))
     }
 
-    /// A pack that no segment has room for makes an empty one grow.
-    pub fn takes(&self, len: u64) -> bool {
-        self.offset == 0 || self.offset + len <= self.open.len
+    /// A pack that no segment has room for makes an empty one grow. On a disk that is short, any that has begun does so,
+    /// or up to half of each would go unused.
+    pub fn takes(&self, len: u64, is_short_of_room: bool) -> bool {
+        self.offset == 0 || self.offset + if is_short_of_room { 1 } else { len } <= self.open.len
     }
 
     pub fn append(&mut self, len: u64) {
@@ -172,8 +174,11 @@ impl OwnSegments {
         if self.tidying.is_some() {
             return;
         }
-        let spare =
-            if is_short_of_room { 1 } else { ((self.full.len() + leftovers.in_use(log_start)) / 2).max(2) };
+        let spare = match is_short_of_room {
+            _ if self.open.len == 0 => 0,
+            true => 1,
+            false => ((self.full.len() + leftovers.in_use(log_start)) / 2).max(2),
+        };
         self.tidying = match leftovers.take_dead(cx, history, log_start) {
             Some(dead @ StoreFile::Segment(..)) if self.free.len() < spare => {
                 let segment = self.next_number();

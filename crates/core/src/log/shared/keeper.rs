@@ -8,7 +8,7 @@ use super::layout::{
     LISTED_IN_HEAD, LISTED_IN_MARK, LONGEST_ROSTER, PackEntry, PackHead, PackPlace, Slices, StoreMark,
 };
 use crate::context::Context;
-use crate::types::disk::{ALIGN, File, Op, OpId, StoreContents, StoreFile, Tenure, YES};
+use crate::types::disk::{ALIGN, File, NO_ROOM, Op, OpId, StoreContents, StoreFile, Tenure, YES};
 use crate::types::messages::{Pack, ToFanout};
 use crate::types::recovery_point::{History, Progress, RecoveryPoint};
 use crate::types::{Epoch, NodeId, Rare, Time, ViewId};
@@ -24,7 +24,9 @@ pub(in crate::log) struct Keeper {
     queue: VecDeque<Pack>,
     /// The last packs, oldest first.
     recent: VecDeque<PackEntry>,
+    /// As of the last mark, and what a mark without packs is to say.
     progress: Progress,
+    trim: Option<Progress>,
     is_short_of_room: bool,
     /// With when it began.
     writing: Option<(OpId, Time)>,
@@ -45,6 +47,7 @@ struct Opening {
     marks: Option<OpId>,
     segment: Option<OpId>,
     segment_len: Option<u64>,
+    expects_packs: bool,
     survey: Option<OpId>,
 }
 
@@ -66,6 +69,7 @@ impl Keeper {
         dismissed: Vec<(Tenure, Epoch)>,
         point: &RecoveryPoint,
         mut spares: SpareFiles,
+        expects_packs: bool,
     ) -> Keeper {
         let mut adopt =
             |spare: Option<StoreFile>, file| spare.map(|old| cx.disk(File::Kept(file), Op::Adopt(old)));
@@ -74,7 +78,7 @@ impl Keeper {
             Some(first) => {
                 (Some(StoreFile::Marks(first.tenure)), Some(StoreFile::Segment(first.tenure, 0)), None)
             }
-            None => (None, spares.segments.pop(), None),
+            None => (None, spares.segments.pop_if(|_| expects_packs), None),
         };
         let mut opening = Opening {
             dismissed,
@@ -82,6 +86,7 @@ impl Keeper {
             segment: adopt(segment, StoreFile::Segment(tenure, 0)),
             spare_segments: spares.segments,
             segment_len,
+            expects_packs,
             survey: None,
         };
         opening.survey_when_ready(cx);
@@ -93,6 +98,7 @@ impl Keeper {
             queue: VecDeque::new(),
             recent: VecDeque::new(),
             progress: point.progress(),
+            trim: None,
             is_short_of_room: false,
             writing: None,
             log_start: None,
@@ -127,16 +133,20 @@ impl Keeper {
         is_sound
     }
 
+    pub fn trim(&mut self, progress: Progress, is_short_of_room: bool) {
+        (self.trim, self.is_short_of_room) = (Some(progress), is_short_of_room);
+    }
+
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: &[u8]) {
         match &mut self.stage {
             KeeperStage::Opening(opening) if opening.survey == Some(op) => {
                 let contents = StoreContents::decode(data);
                 if contents.sealed_before > self.tenure.view {
-                    return self.resign(cx);
+                    return self.resign(cx, false);
                 }
                 let spares = std::mem::take(&mut opening.spare_segments);
                 let leftovers = Leftovers::new(cx, self.tenure, &opening.dismissed, contents, spares);
-                let segments = OwnSegments::new(cx, self.tenure, opening.segment_len);
+                let segments = OwnSegments::new(cx, self.tenure, opening.segment_len, opening.expects_packs);
                 let file = segments.file();
                 self.stage = KeeperStage::Writing(segments, leftovers);
                 self.keep(cx, file, 0, Vec::new());
@@ -144,7 +154,7 @@ impl Keeper {
             KeeperStage::Writing(segments, _) if self.writing.is_some_and(|(writing, _)| writing == op) => {
                 self.writing = None;
                 if data != [YES] {
-                    return self.resign(cx);
+                    return self.resign(cx, data == [NO_ROOM]);
                 }
                 segments.trim(self.progress.log_start);
                 self.log_start = Some(self.progress.log_start);
@@ -172,6 +182,13 @@ impl Keeper {
     pub fn tick(&mut self, cx: &mut Context) {
         if self.writing.is_none() && !self.queue.is_empty() {
             self.write(cx);
+        }
+        if let (KeeperStage::Writing(segments, _), None) = (&self.stage, self.writing)
+            && let Some(progress) = self.trim.take()
+        {
+            let file = segments.file();
+            self.progress.merge(progress);
+            self.keep(cx, file, 0, Vec::new());
         }
         if let (KeeperStage::Writing(segments, leftovers), Some(log_start)) =
             (&mut self.stage, self.log_start)
@@ -201,7 +218,7 @@ impl Keeper {
             };
             let (head, entry) = head.encode(cx.settings.disk_salt);
             match self.recent.back() {
-                _ if segments.takes(entry.len()) => {}
+                _ if segments.takes(entry.len(), pack.is_short_of_room) => {}
                 Some(last) if parts.is_empty() => {
                     segments.move_on(cx, last.place.epoch, members);
                     offset = 0;
@@ -234,9 +251,9 @@ impl Keeper {
         self.writing = Some((cx.disk(file, Op::Keep { offset, parts, mark }), cx.now));
     }
 
-    fn resign(&mut self, cx: &mut Context) {
+    fn resign(&mut self, cx: &mut Context, lacks_room: bool) {
         cx.reached(Rare::KeeperResigns);
-        cx.send_now(self.hub, ToFanout::Resigned(self.tenure));
+        cx.send_now(self.hub, ToFanout::Resigned { tenure: self.tenure, lacks_room });
         self.stage = KeeperStage::Resigned;
     }
 }

@@ -105,8 +105,8 @@ pub(in crate::log) struct FoundSlice {
     pub file: StoreFile,
     pub offset: u64,
     pub len: u32,
-    /// Its share of the pack.
-    pub weight: u32,
+    /// Its share of the pack. That is less than `len` where one slice is for all.
+    pub share: u32,
     /// It was written before this process started.
     pub is_old: bool,
 }
@@ -402,13 +402,13 @@ impl FollowedTenure {
             news.slices.extend(walk.entries.iter().filter_map(|(&epoch, entry)| {
                 let (file, len) = (StoreFile::Segment(tenure, entry.place.segment), entry.slices.len);
                 let share = entry.len() / u64::from(entry.slices.members.max(1));
-                let weight = len.max(share.try_into().unwrap_or(u32::MAX));
+                let share = share.try_into().unwrap_or(u32::MAX);
                 Some(FoundSlice {
                     key: (tag, epoch),
                     file,
                     offset: entry.slice_of(seat)?,
                     len,
-                    weight,
+                    share,
                     is_old,
                 })
             }));

@@ -43,6 +43,15 @@ impl Repairs {
         std::mem::take(&mut self.writing) > 0
     }
 
+    /// The disk has had no room for their record.
+    pub fn put_back(&mut self, batches: Vec<(Key, Arc<ByteBuf>)>) {
+        self.note_synced();
+        for (key, batch) in batches.into_iter().rev() {
+            self.unwritten += weight(&batch);
+            self.queue.push_front((key, batch));
+        }
+    }
+
     pub fn clear(&mut self) {
         (self.queue, self.unwritten, self.written) = (VecDeque::new(), self.writing, 0);
     }

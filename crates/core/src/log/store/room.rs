@@ -6,6 +6,8 @@ use super::FragmentStore;
 use super::record::Key;
 use super::stretches::stretches;
 use crate::context::Context;
+use crate::log::shared::layout::MARK_BYTES;
+use crate::types::messages::RoomLeft;
 use crate::types::recovery_point::{History, Progress, ViewTag};
 
 impl FragmentStore {
@@ -26,18 +28,26 @@ impl FragmentStore {
         cx.disk_space.free_bytes().saturating_add(self.segments.free_bytes_without(released))
     }
 
-    /// How many more bytes it can store. A keeper writes to its free segments in the store, and not to a member's own.
-    pub fn room_left(&self, cx: &Context) -> u64 {
-        let spare = if cx.store.is_some() { self.keepers_spare } else { self.segments.free_bytes() };
-        cx.disk_space.free_bytes().saturating_add(spare)
+    /// A keeper cannot write to a member's own free segments. So while it `is_in_store`, those are kept for when the keeper has no room.
+    pub fn room_left(&self, cx: &Context, is_in_store: bool) -> RoomLeft {
+        let (own, free) =
+            (self.segments.free_bytes(), cx.disk_space.free_bytes().saturating_add(self.keepers_spare));
+        let free = if is_in_store { free } else { free.saturating_add(own) };
+        // It may come to write for itself, and then shares no slice.
+        RoomLeft { free, for_step: free.max(own), log: self.log_bytes - self.shared_bytes }
     }
 
-    /// For when only so much `room` is left: gives back free segments, so that its store or a large record can have their space.
-    pub fn release_room(&mut self, cx: &mut Context, room: u64) {
-        match cx.store {
-            Some(_) => self.segments.remove_free(cx),
-            None if room < self.log_bytes() => self.segments.hold_no_more_than(cx, room / 4),
-            None => {}
+    /// For a disk that is short. A keeper cannot write to a member's own free segments, so only the spares stay.
+    pub fn leave_room_to_store(&mut self, cx: &mut Context) {
+        if cx.store.is_some() {
+            self.segments.remove_surplus(cx);
+        }
+    }
+
+    /// The next one must write its marks, before it may free any of the store's files.
+    pub fn make_room_for_keeper(&mut self, cx: &mut Context) {
+        if cx.disk_space.free_bytes() < MARK_BYTES as u64 {
+            self.segments.give_up_spare(cx);
         }
     }
 
@@ -56,7 +66,7 @@ fn is_dead((tag, epoch): Key, history: &History, current: ViewTag, on_disk: Prog
 mod tests {
     use super::*;
     use crate::types::settings::Settings;
-    use crate::types::{Epoch, Incarnation, NodeId, Time, ViewId};
+    use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
     use std::sync::Arc;
 
     const SEGMENT: u64 = 256 << 10;
@@ -79,9 +89,12 @@ mod tests {
             for epoch in 0..COPY / record {
                 store.push(tag(view), Epoch(epoch), Arc::new(vec![1; record as usize - 200].into()));
                 store.write(&mut cx);
-                peak = peak.max(store.disk_bytes());
-                store.disk_done(&mut cx, store.writing.as_ref().unwrap().op, &[]);
-                cx.effects.clear();
+                for effect in std::mem::take(&mut cx.effects) {
+                    if let Effect::Disk(id, ..) = effect {
+                        store.disk_done(&mut cx, id, &[]);
+                        peak = peak.max(store.disk_bytes());
+                    }
+                }
             }
         }
         peak

@@ -2,16 +2,19 @@
 //!
 //! Overwriting a file is about twice as fast as growing one, so segments are allocated ahead and recycled.
 //! Removing one can hold up the whole disk while its blocks are discarded, so a surplus goes slowly.
+//!
+//! Invariant: a file's length is what the disk has confirmed, so the free ones are room that no other program can take.
 
 use super::segment_files::SegmentFiles;
 use crate::context::Context;
 use crate::types::Time;
-use crate::types::disk::{ALIGN, File, Op};
+use crate::types::disk::{ALIGN, File, NO_ROOM, Op, OpId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// So many segments are kept free, once the log has four times as many.
-const MOST_SPARES: usize = 4;
+/// So many segments are kept free, once the log has four times as many. A new view and a step of a checkpoint must be written
+/// even if another program has taken all the free space.
+const MOST_SPARES: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Segments {
@@ -25,8 +28,13 @@ pub(super) struct Segments {
     prepare_at: Option<u64>,
     /// The same two of a second open segment, while that is set aside.
     other_end: (Option<(u32, u64)>, Option<u64>),
-    /// When the next surplus segment is due to go.
-    remove_at: Option<Time>,
+    /// When the next surplus segment is due to go, or the next spare to come.
+    tend_at: Option<Time>,
+    /// How many free ones it should have.
+    spares: usize,
+    allocating: Vec<(OpId, u32)>,
+    /// The disk has had no room for one, and is not asked again before then.
+    allocates_from: Time,
     /// `Some` while a record that does not fit makes its segment grow, so that no end of one goes unused. With the bytes of
     /// such growth, less those of the free segments that were removed for it.
     packing: Option<i64>,
@@ -72,22 +80,37 @@ impl Segments {
         self.files.get(segment).filter(|file| file.uses > 0).map(|file| file.len)
     }
 
-    fn has_room(&self, cx: &Context, len: u64) -> bool {
-        self.end.is_some_and(|(_, offset)| offset + len <= cx.settings.limits.segment_bytes)
-    }
-
     pub fn set_packing(&mut self, packs: bool) {
         self.packing = packs.then(|| self.packing.unwrap_or(0));
     }
 
-    /// Whether a record of this length goes in the open segment.
-    pub fn takes(&self, cx: &Context, len: u64) -> bool {
-        let has_rest = |(segment, offset)| offset < self.files.len_of(segment);
-        self.has_room(cx, len) || self.packing.is_some() && self.end.is_some_and(has_rest)
+    /// Whether a record of this length goes in the open segment. If the disk `has_refused` one, a free segment is better than growth.
+    pub fn takes(&self, cx: &Context, len: u64, has_refused: bool) -> bool {
+        let Some((segment, offset)) = self.end else { return false };
+        let rest = self.files.len_of(segment).saturating_sub(offset);
+        match has_refused {
+            true => len <= rest || !self.has_spare(),
+            false => {
+                offset + len <= cx.settings.limits.segment_bytes
+                    || self.packing.is_some() && rest > ALIGN as u64
+            }
+        }
+    }
+
+    /// Whether a record of this length would take the last page that is held, on a disk that is short.
+    pub fn would_be_spent_by(&self, len: u64) -> bool {
+        let is_last = |(segment, offset)| offset + len >= self.files.len_of(segment);
+        (self.packing.is_some() || self.allocates_from > Time(0))
+            && self.end.is_some_and(is_last)
+            && !self.has_spare()
+    }
+
+    pub fn has_spare(&self) -> bool {
+        self.spare().is_some()
     }
 
     /// Otherwise packed segments would take new space, while free ones hold what they will never be needed for.
-    pub fn make_up_for_growth(&mut self, cx: &mut Context) {
+    fn make_up_for_growth(&mut self, cx: &mut Context) {
         while let Some(grown @ 1..) = self.packing
             && let Some(oldest) = self.oldest_of_several_free()
         {
@@ -122,14 +145,25 @@ impl Segments {
         self.prepare_at = Some(cx.rng.u64(..=cx.settings.limits.segment_bytes * 7 / 8));
     }
 
-    /// Takes the next bytes of the current segment. A very large record makes the file grow.
+    /// Goes back to where a record that the disk has refused was to follow.
+    pub fn take_back(&mut self, end: Option<(u32, u64)>) -> bool {
+        self.end = end.filter(|&(segment, _)| self.len_in_use(segment).is_some());
+        self.end.is_some()
+    }
+
+    /// Takes the next bytes of the current segment.
     pub fn append(&mut self, len: u64) -> (u32, u64) {
         let (segment, offset) = self.end.expect("a segment is open");
         self.end = Some((segment, offset + len));
-        let growth = (offset + len).saturating_sub(self.files.len_of(segment));
+        (segment, offset)
+    }
+
+    /// A write has ended there. A very large record has made the file grow.
+    pub fn note_written(&mut self, cx: &mut Context, segment: u32, end: u64) {
+        let growth = end.saturating_sub(self.files.len_of(segment));
         self.files.change(segment, |file| file.len += growth);
         self.packing = self.packing.map(|grown| grown + growth as i64);
-        (segment, offset)
+        self.make_up_for_growth(cx);
     }
 
     /// Allocates ahead. Call it after a write, so that the write does not wait for it.
@@ -140,24 +174,59 @@ impl Segments {
             let next = self.next();
             self.allocate(cx, next);
         }
-        // Another program may take all the free space. A new view and a checkpoint's slice must still be written.
-        if self.packing.is_none()
-            && self.files.unused().len() < (self.files.len() / 4).min(MOST_SPARES)
-            && cx.disk_space.free_bytes() / 8 > cx.settings.limits.segment_bytes
-        {
-            let spare = self.files.create();
-            self.allocate(cx, spare);
+        if cx.store.is_none() && self.lacks_spare(cx) {
+            self.add_spare(cx);
         }
     }
 
-    /// A record that makes its segment grow cannot use the free ones, so they must not hold most of the room.
-    pub fn hold_no_more_than(&mut self, cx: &mut Context, bytes: u64) {
-        while let Some(oldest) = self.oldest_of_several_free()
-            && self.free_bytes() > bytes
-            && !self.are_kept
-        {
-            self.remove(cx, oldest);
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, answer: &[u8]) {
+        let Some(at) = self.allocating.iter().position(|&(allocation, _)| allocation == op) else { return };
+        let (_, segment) = self.allocating.swap_remove(at);
+        if answer == [NO_ROOM] {
+            self.allocates_from = cx.now + cx.settings.timing.suspect_after;
+        } else {
+            self.allocates_from = Time(0);
+            self.files.change(segment, |file| file.len = file.len.max(cx.settings.limits.segment_bytes));
         }
+    }
+
+    /// For a log of so many bytes, wherever they lie. Members in a store all write at the same moments, so their spares come by [`Segments::tick`].
+    pub fn fit_spares_to(&mut self, cx: &mut Context, log_bytes: u64) {
+        let spares = (log_bytes / cx.settings.limits.segment_bytes / 4).min(MOST_SPARES) as usize;
+        if std::mem::replace(&mut self.spares, spares) != spares {
+            self.plan_tending(cx);
+        }
+    }
+
+    fn lacks_spare(&self, cx: &Context) -> bool {
+        let len = cx.settings.limits.segment_bytes;
+        self.packing.is_none()
+            && self.free_bytes() / len + (self.allocating.len() as u64) < self.spares as u64
+            && cx.disk_space.free_bytes() / 8 > len
+    }
+
+    /// Unless the disk has just refused one.
+    pub fn add_spare(&mut self, cx: &mut Context) {
+        if cx.now >= self.allocates_from {
+            let empty = self.free().find(|&it| self.files.len_of(it) == 0 && !self.is_allocating(it));
+            let spare = empty.unwrap_or_else(|| self.files.create());
+            // All members of a store get theirs at about the same time, and zeros would hold up its packs.
+            let len = cx.settings.limits.segment_bytes;
+            let op = if cx.store.is_some() { Op::Reserve { len } } else { Op::Allocate { len } };
+            self.allocating.push((cx.disk(File::Segment(spare), op), spare));
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.allocating.is_empty()
+    }
+
+    /// For a record that no free segment could take: one of those gives its room back. Returns whether there was one.
+    pub fn give_up_spare(&mut self, cx: &mut Context) -> bool {
+        self.oldest_of_several_free()
+            .filter(|_| !self.are_kept)
+            .map(|segment| self.remove(cx, segment))
+            .is_some()
     }
 
     /// Call it when segments may have become free. Oversized ones go at once, and a surplus by
@@ -170,51 +239,65 @@ impl Segments {
         for segment in Vec::from_iter(self.free().filter(is_oversized)) {
             self.remove(cx, segment);
         }
-        self.plan_removal(cx);
+        self.plan_tending(cx);
     }
 
-    fn plan_removal(&mut self, cx: &mut Context) {
-        if self.remove_at.is_none() && !self.are_kept && self.surplus().is_some() {
-            self.remove_at = Some(cx.now + removal_pause(cx));
+    fn plan_tending(&mut self, cx: &mut Context) {
+        if self.tend_at.is_none() && !self.are_kept && (self.surplus().is_some() || self.lacks_spare(cx)) {
+            self.tend_at = Some(cx.now + tending_pause(cx));
         }
     }
 
-    pub fn remove_free(&mut self, cx: &mut Context) {
+    /// Removes the free ones at once, but for the spares.
+    pub fn remove_surplus(&mut self, cx: &mut Context) {
         if !self.are_kept {
-            Vec::from_iter(self.free()).into_iter().for_each(|segment| self.remove(cx, segment));
+            let held = self.free().filter(|&segment| self.files.len_of(segment) > 0);
+            Vec::from_iter(held.skip(self.spares)).into_iter().for_each(|segment| self.remove(cx, segment));
         }
     }
 
-    /// Removes one segment, if it is time and the log has not grown back into it. Returns when to call again.
+    /// Removes one segment or adds one, if it is time and there is still cause. Returns when to call again.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
-        if self.remove_at.take_if(|&mut at| at <= cx.now).is_some()
-            && let Some(segment) = self.surplus()
-        {
-            self.remove(cx, segment);
-            self.plan_removal(cx);
+        if self.tend_at.take_if(|&mut at| at <= cx.now).is_some() {
+            match self.surplus() {
+                Some(segment) => self.remove(cx, segment),
+                None if cx.now < self.allocates_from => return Time::NEVER,
+                None if self.lacks_spare(cx) => self.add_spare(cx),
+                None => {}
+            }
+            self.plan_tending(cx);
         }
-        self.remove_at.unwrap_or(Time::NEVER)
+        self.tend_at.unwrap_or(Time::NEVER)
     }
 
     /// The oldest free segment, if more are free than the log is likely to fill again soon.
     fn surplus(&self) -> Option<u32> {
         let is_unused = |segment: &u32| self.files.get(*segment).is_some_and(|file| file.uses == 0);
         let free = self.files.unused().len() - self.open().into_iter().flatten().filter(is_unused).count();
-        let spare = ((self.files.len() - free) / 2).max(3);
+        let spare = ((self.files.len() - free) / 2).max(self.spares).max(3);
         self.free().next().filter(|_| free > spare)
     }
 
     fn remove(&mut self, cx: &mut Context, segment: u32) {
         self.files.remove(segment);
+        self.allocating.retain(|&(_, other)| other != segment);
         cx.disk(File::Segment(segment), Op::Remove);
     }
 
     fn allocate(&mut self, cx: &mut Context, segment: u32) {
         let len = cx.settings.limits.segment_bytes;
-        if self.files.len_of(segment) < len {
-            self.files.change(segment, |file| file.len = len);
-            cx.disk(File::Segment(segment), Op::Allocate { len });
+        if self.files.len_of(segment) < len && !self.is_allocating(segment) && cx.now >= self.allocates_from {
+            self.allocating.push((cx.disk(File::Segment(segment), Op::Allocate { len }), segment));
         }
+    }
+
+    fn is_allocating(&self, segment: u32) -> bool {
+        self.allocating.iter().any(|&(_, other)| other == segment)
+    }
+
+    /// The oldest free one that holds room.
+    fn spare(&self) -> Option<u32> {
+        self.free().find(|&segment| self.files.len_of(segment) > 0)
     }
 
     /// Oldest first. They are reused in that order, so that each keeps its listing in the next.
@@ -224,7 +307,8 @@ impl Segments {
     }
 
     fn oldest_of_several_free(&self) -> Option<u32> {
-        self.free().next().filter(|_| self.free().nth(1).is_some())
+        let mut held = self.free().filter(|&segment| self.files.len_of(segment) > 0);
+        held.next().filter(|_| held.next().is_some())
     }
 
     fn open(&self) -> [Option<u32>; 2] {
@@ -233,14 +317,14 @@ impl Segments {
 
     /// The segment to open next.
     pub fn next(&mut self) -> u32 {
-        let oldest = self.free().next();
+        let oldest = self.spare().or_else(|| self.free().next());
         oldest.unwrap_or_else(|| self.files.create())
     }
 }
 
-/// Space is given back at about half a page an epoch, since the epoch interval reflects how many nodes share
+/// Space is given back, or taken for spares, at about half a page an epoch, since the epoch interval reflects how many nodes share
 /// the disk. Random, because they all trim in the same epoch.
-fn removal_pause(cx: &mut Context) -> Duration {
+fn tending_pause(cx: &mut Context) -> Duration {
     let pages = cx.settings.limits.segment_bytes as f64 / ALIGN as f64;
     cx.settings.timing.epoch_interval.mul_f64(4.0 * pages * cx.rng.f64())
 }

@@ -294,8 +294,9 @@ impl FragmentStore {
         self.sharing.listed = self.sharing.listed.max(news.listed);
         for found in news.slices {
             if is_needed(&found.key) && !self.index.contains_key(&found.key) {
-                let (offset, len, weight) = (found.offset, found.len, found.weight);
-                self.list(found.key, DiskPlace { file: File::Kept(found.file), offset, len, weight });
+                let (file, offset, len) = (File::Kept(found.file), found.offset, found.len);
+                let (weight, shared) = (len.max(found.share), len.saturating_sub(found.share));
+                self.list(found.key, DiskPlace { file, offset, len, weight, shared });
                 self.sharing.unaudited.extend(found.is_old.then_some(found.key));
             }
         }

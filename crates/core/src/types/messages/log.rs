@@ -1,6 +1,6 @@
 //! What the log's parts say to each other. Everything is sent within one view, in order.
 
-use super::{HomeQuestion, Lack, Message, Repairing, Writes};
+use super::{DiskRoom, HomeQuestion, Lack, Message, Repairing, Shortage, TrimStep, Writes};
 use crate::types::charge::Charge;
 use crate::types::disk::{FileSystemId, StoreId, Tenure};
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, UserId, Value};
@@ -99,18 +99,18 @@ pub(crate) enum ToFanout {
     Hello(Incarnation),
     /// From a member: these epochs are synced. With none, it answers a ping.
     Stored(SmallVec<[Epoch; 2]>),
-    /// From a member: its fragments may go to this store. It may have the files for such a tenure.
-    InStore(StoreId, Option<Tenure>),
+    /// From a member: it could keep this store, and may have the files for such a tenure. If it `wants_seat`, its fragments may go there.
+    InStore { store: StoreId, prepared: Option<Tenure>, wants_seat: bool },
     /// From a member: its directory has an open bookmark of that tenure, which has come to this epoch.
     Bookmarked(Tenure, Epoch),
     /// From a keeper: its packs through this epoch are marked, and no seal came before that. With none, it is ready.
     Kept(Tenure, Option<Epoch>),
-    /// From a keeper: it has met a seal, or lost a file.
-    Resigned(Tenure),
+    /// From a keeper: it has met a seal or lost a file, unless it `lacks_room` for a pack.
+    Resigned { tenure: Tenure, lacks_room: bool },
     /// From a member that has not caught up.
     Needs(Option<Lack>),
-    /// From a member: it can store so many bytes more, and its log has so many.
-    Room { free: u64, log: u64 },
+    /// From a member.
+    Room(DiskRoom),
     /// From a member, for the root.
     Report(Box<RecoveryReport>),
     /// From the root, for these members.
@@ -132,8 +132,9 @@ pub(crate) struct CellFragments {
     pub block_len: u32,
     /// Once this epoch is durable, the sender's shards need no epoch before this one. `None` if it has none.
     pub log_start: Option<Epoch>,
-    /// The size of those shards' tables. While one is being rebuilt, the most that they could be.
+    /// The size of those shards' tables, but for so many that are being rebuilt.
     pub table_bytes: u64,
+    pub rebuilding: u16,
     /// In the order of the cell's members; one for all if the block is replicated.
     pub fragments: ByteBuf,
 }
@@ -148,25 +149,12 @@ pub(crate) struct CellState {
     pub needs: Option<Epoch>,
     /// Where the hub would have the log start, while it is far too long here. Other cells may store it in far fewer pages.
     pub trims_to: Epoch,
+    /// `None` while the disks have room for a whole checkpoint, and from a hub that is no home.
+    pub step: Option<TrimStep>,
     /// `None` while all have ample disk space. Every count carries it, so it is short then.
     pub shortage: Option<Shortage>,
     /// The hub's, as a home.
     pub memory: Memory,
-}
-
-/// Of the members that answer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Shortage {
-    /// The fewest pages that one can still store, and the fewest that its log can have in all.
-    pub least_free: u32,
-    pub least_capacity: u32,
-    /// How many could not take all that the members' budgets allow, and the most pages that one of those can store.
-    pub cramped: u16,
-    pub most_free: u32,
-    /// How many could hold no more data even after a checkpoint, how many have no room for any write now, and how many are either.
-    pub outgrown: u16,
-    pub full: u16,
-    pub tight: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -180,6 +168,8 @@ pub(crate) enum ToLogServer {
     Repair(Box<Progress>),
     /// It is to repair all that it lacks of the durable epochs, though it owes none of them.
     FillGaps(Box<Progress>),
+    /// To a member whose room is [spent](DiskRoom::Spent), which gets no batch that could tell it.
+    Trim(Box<Progress>),
     /// To a member in a store that has been quiet.
     Ping,
     /// The packs of that tenure have a slice for this member, from this epoch on. It has been sent all earlier ones that
@@ -220,14 +210,28 @@ pub(crate) enum ToLogServer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToKeeper {
     /// With the tenures of this view that it replaces, and for each an epoch beyond all that it was sent.
-    Appoint(Tenure, Vec<(Tenure, Epoch)>),
+    /// Unless it `expects_packs`, it takes no room for them.
+    Appoint {
+        tenure: Tenure,
+        dismissed: Vec<(Tenure, Epoch)>,
+        expects_packs: bool,
+    },
     Pack(Tenure, Pack),
+    /// While no pack comes: it is to mark this, and then free what the log no longer needs.
+    Trim {
+        tenure: Tenure,
+        progress: Progress,
+        is_short_of_room: bool,
+    },
     Dismiss(Tenure),
 }
 
 impl ToKeeper {
     pub fn tenure(&self) -> Tenure {
-        let (ToKeeper::Appoint(tenure, _) | ToKeeper::Pack(tenure, _) | ToKeeper::Dismiss(tenure)) = self;
+        let (ToKeeper::Appoint { tenure, .. }
+        | ToKeeper::Pack(tenure, _)
+        | ToKeeper::Trim { tenure, .. }
+        | ToKeeper::Dismiss(tenure)) = self;
         *tenure
     }
 }

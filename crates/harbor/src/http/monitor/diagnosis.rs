@@ -254,6 +254,10 @@ fn explain_absence(
     let report = poll.reports.get(&node.id);
     let refusal = report.and_then(|report| report.refusal.as_ref());
     match (node.state, poll.silent.get(&node.id), refusal) {
+        _ if report.is_some_and(|report| report.status.log.is_full) => (
+            "Running, but the disk is full, so it stores nothing".into(),
+            "Make room there, but delete nothing in a data directory. The node then comes back by itself.",
+        ),
         _ if report.is_some_and(|report| report.status.views.disk_hangs) => (
             "Running, but a read or write of the disk has not ended for seconds".into(),
             match in_doubt {
