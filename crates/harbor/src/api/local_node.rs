@@ -15,7 +15,8 @@ pub(crate) struct LocalNode {
     pub runtime: Arc<Runtime>,
     pub capacity: Arc<Capacity>,
     pub restore_check: Arc<RestoreCheck>,
-    pub leases_seen: crate::backup::archive::instalments::LeasesSeen,
+    /// When it, as the root, first saw each backup's lease. That outlasts views, of which each flush begins one.
+    pub leases_seen: parking_lot::Mutex<std::collections::BTreeMap<u64, std::time::Instant>>,
     pub stamper: Stamper,
     pub is_halted: AtomicBool,
     /// How many flushes it is working on. Between its steps, a flush has no open transaction.

@@ -12,7 +12,7 @@ use super::file::Contents;
 use super::held_back;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
-use super::subject::Subject;
+use super::subject::RestoreSubject;
 use super::taken;
 use crate::api::ageing::undated;
 use crate::api::own_keys::{FINISHED, FIRST_SIGHTING, OWN_KEYS, RESTORED, TAKEN};
@@ -141,7 +141,7 @@ impl Attempt {
     /// A backup of one prefix takes the place of none with other keys, which it would leave half written.
     pub fn begin(
         harbor: &Harbor,
-        (backup, subject): (u64, &Subject),
+        (backup, subject): (u64, &RestoreSubject),
         mode: RestoreMode,
         order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
@@ -271,7 +271,7 @@ impl Attempt {
 
     /// How many of the user's keys the cluster holds, with the backup's prefix, that have not expired at that Unix time.
     pub fn count_live(self, harbor: &Harbor, time: i64) -> Result<u64> {
-        let count = match Subject::unfinished(harbor)?.and_then(|subject| subject.prefix) {
+        let count = match RestoreSubject::unfinished(harbor)?.and_then(|subject| subject.prefix) {
             Some(prefix) => count_live(pages_within(harbor, &prefix), time)?,
             None => count_live(stored_pages(harbor), time)?,
         };
@@ -299,13 +299,13 @@ impl Attempt {
 /// Writes the marker of a new attempt, unless the unfinished one is to go on. Returns the salt of either.
 fn claim(
     tx: &mut Tx,
-    (backup, subject): (u64, &Subject),
+    (backup, subject): (u64, &RestoreSubject),
     mode: RestoreMode,
     order: RestoreOrder,
 ) -> Result<Result<u64, Obstacle>> {
     let (found, is_exact) = (read_marker(tx)?, mode == RestoreMode::Exact);
     let clears = |marker: Marker| matches!(marker.phase, Phase::ClosingToClear | Phase::Clearing);
-    let earlier = found.map(|marker| Subject::of(tx, marker)).transpose()?;
+    let earlier = found.map(|marker| RestoreSubject::of(tx, marker)).transpose()?;
     let has_same_keys = earlier.is_none_or(|earlier| earlier.prefix == subject.prefix);
     let is_same = |it: Marker| it.backup == backup && has_same_keys;
     match found.filter(|_| mode == RestoreMode::IntoEmpty) {

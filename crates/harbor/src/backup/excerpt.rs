@@ -7,7 +7,7 @@ use super::file::{Contents, Reader, check_rereadable, milestone_of, verify};
 use super::format::Milestone;
 use super::save::encode;
 use super::selection::KeySelection;
-use super::subject::Subject;
+use super::subject::RestoreSubject;
 use crate::api::Entry;
 use crate::encoding::database::Database;
 use crate::encoding::keys::Key;
@@ -26,7 +26,7 @@ pub struct Excerpt {
     _unnamed: Option<File>,
     contents: Contents,
     milestone: Option<Milestone>,
-    subject: Subject,
+    subject: RestoreSubject,
 }
 
 impl Excerpt {
@@ -35,7 +35,7 @@ impl Excerpt {
         let path = file.as_ref().to_owned();
         let contents = verify(&path)?;
         let milestone = check_rereadable(&path).ok().map(|()| milestone_of(&path)).transpose()?.flatten();
-        Ok(Excerpt { path, _unnamed: None, contents, milestone, subject: Subject::default() })
+        Ok(Excerpt { path, _unnamed: None, contents, milestone, subject: RestoreSubject::default() })
     }
 
     /// All of the state at that point.
@@ -62,7 +62,7 @@ impl Excerpt {
         let mut selection = KeySelection::default();
         let pages = selection.take(&|| self.pages(), is_wanted)?.chain([Ok(selection.garbage_list())]);
         let only = Excerpt::written_by(|sink| encode(None, pages, sink).map(drop))?;
-        let subject = Subject { prefix: Some(prefix.into()), ..self.subject };
+        let subject = RestoreSubject { prefix: Some(prefix.into()), ..self.subject };
         Ok(Excerpt { milestone: self.milestone, subject, ..only })
     }
 
@@ -79,7 +79,7 @@ impl Excerpt {
         &self.path
     }
 
-    pub(crate) fn subject(&self) -> &Subject {
+    pub(crate) fn subject(&self) -> &RestoreSubject {
         &self.subject
     }
 

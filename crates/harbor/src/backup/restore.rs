@@ -6,7 +6,7 @@ use super::existing::RestoreMode;
 use super::file::{CheckedFile, Contents, check_rereadable};
 use super::held_back::{HeldBack, digest};
 use super::order::RestoreOrder;
-use super::subject::Subject;
+use super::subject::RestoreSubject;
 use crate::api::{Entry, Harbor};
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
@@ -107,10 +107,10 @@ impl<'a> Restore<'a> {
 
     /// As [`Restore::begin`], which [overwrites](RestoreMode::Overwrite), in any mode.
     pub fn begin_as(&self, mode: RestoreMode) -> Result<()> {
-        self.begin_within(&Subject::default(), mode)
+        self.begin_within(&RestoreSubject::default(), mode)
     }
 
-    fn begin_within(&self, subject: &Subject, mode: RestoreMode) -> Result<()> {
+    fn begin_within(&self, subject: &RestoreSubject, mode: RestoreMode) -> Result<()> {
         let mut attempt = self.attempt.lock();
         if attempt.is_none() {
             let begun = Attempt::begin(self.harbor, (self.id, subject), mode, RestoreOrder::new(None))?;
@@ -287,7 +287,7 @@ mod tests {
     fn bug_3063_the_restore_of_a_prefix_takes_the_place_of_any_of_the_same_keys_and_of_no_other() {
         let (node, [job, tmp], only, _dir) = after_a_job();
         let id = only(&job).contents().id;
-        for (id, subject) in [(id, Subject::default()), (id + 1, only(&job).subject().clone())] {
+        for (id, subject) in [(id, RestoreSubject::default()), (id + 1, only(&job).subject().clone())] {
             node.admin().abort_restore().unwrap();
             Restore::new(&node, id).begin_within(&subject, RestoreMode::Overwrite).unwrap();
             assert!(restore_excerpt(&node, &only(&tmp), RestoreMode::Exact).is_err());

@@ -13,26 +13,28 @@ use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Subject {
+pub(crate) struct RestoreSubject {
     /// All of it, if the restore is of only the keys with one.
     pub prefix: Option<Vec<u8>>,
     /// Which state that was, if an archive's latest was asked for.
     pub latest: Option<Position>,
 }
 
-impl Subject {
+impl RestoreSubject {
     /// That of the restore which has begun and not ended.
-    pub fn unfinished(harbor: &Harbor) -> Result<Option<Subject>> {
+    pub fn unfinished(harbor: &Harbor) -> Result<Option<RestoreSubject>> {
         Marker::transaction(harbor, Mode::Read)
-            .run(|tx| read_marker(tx)?.map(|marker| Subject::of(tx, marker)).transpose())
+            .run(|tx| read_marker(tx)?.map(|marker| RestoreSubject::of(tx, marker)).transpose())
     }
 
     /// Before format 32 only the wall told of it.
-    pub(super) fn of(tx: &mut Tx, marker: Marker) -> Result<Subject> {
+    pub(super) fn of(tx: &mut Tx, marker: Marker) -> Result<RestoreSubject> {
         let stored = unless_spoiled(tx.read(SUBJECT, Mode::Read))?.unwrap_or_default().1;
-        Ok(match postcard::from_bytes::<(u64, Subject)>(&stored) {
+        Ok(match postcard::from_bytes::<(u64, RestoreSubject)>(&stored) {
             Ok((salt, subject)) if salt == marker.salt => subject,
-            _ => Subject { prefix: marker.wall.as_ref().map(|wall| wall.prefix().into()), latest: None },
+            _ => {
+                RestoreSubject { prefix: marker.wall.as_ref().map(|wall| wall.prefix().into()), latest: None }
+            }
         })
     }
 

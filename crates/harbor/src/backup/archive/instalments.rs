@@ -18,8 +18,6 @@ use crate::feed::{Position, policy};
 use harbor_core::ObjectId;
 use harbor_core::feed::{FeedPage, NotedCommit};
 use harbor_core::views::View;
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::fd::AsRawFd;
@@ -30,9 +28,6 @@ use std::time::{Duration, Instant};
 /// The root ends the leases that it has known of for so long: their backups have been killed.
 const LEASE_TERM: Duration = Duration::from_mins(20);
 const CANNOT_KEEP: &str = "cannot keep a backup's instalments beside its file";
-
-/// When this node, as the root, first saw each lease. That outlasts views, of which each flush begins one.
-pub(crate) type LeasesSeen = Mutex<BTreeMap<u64, Instant>>;
 
 /// While it is held, the cluster keeps patches.
 struct PatchLease<'a> {

@@ -52,7 +52,7 @@ pub struct Archive {
 }
 
 /// The files of changes that lead on from a full backup, with no gap.
-struct Chain {
+struct ChangesChain {
     files: Vec<(PathBuf, ChangesHead)>,
     /// The last state that they give.
     end: Milestone,
@@ -93,7 +93,7 @@ impl Archive {
             verify(self.path(full, FULL))?;
             let start = self.milestone(full)?;
             if spans.last().is_none_or(|span| span.end().position < full) {
-                let Chain { end, broken, .. } = self.chain(start)?;
+                let ChangesChain { end, broken, .. } = self.chain(start)?;
                 broken.map_or(Ok(()), Err)?;
                 self.check_gap_after(end)?;
                 spans.push(start..=Milestone { unix_millis: end.unix_millis.max(start.unix_millis), ..end });
@@ -125,7 +125,7 @@ impl Archive {
         sink: impl FnMut(Vec<u8>) -> Result<()>,
     ) -> Result<Milestone> {
         let start = self.last_full_backup_before(point)?;
-        let Chain { files, end, broken } = self.chain(start)?;
+        let ChangesChain { files, end, broken } = self.chain(start)?;
         let plan = replay::Plan::new(start, &files, point)?;
         if plan.first_left_out.is_none() && !point.is_reached_at(end) {
             broken.map_or(Ok(()), Err)?;
@@ -196,7 +196,7 @@ impl Archive {
         changes::head(&self.path(from, CHANGES), from)
     }
 
-    fn chain(&self, start: Milestone) -> Result<Chain> {
+    fn chain(&self, start: Milestone) -> Result<ChangesChain> {
         let full = start.position;
         let mut head = self.head(*self.changes.range(..=full).last().ok_or_else(|| self.missing(full))?)?;
         let mut files = Vec::new();
@@ -208,11 +208,11 @@ impl Archive {
             }
         };
         if head.reached.position >= full {
-            return Ok(Chain { files, end: head.reached, broken });
+            return Ok(ChangesChain { files, end: head.reached, broken });
         }
         match broken {
             None if Reader::open(self.path(full, FULL))?.contents().format == FIRST_FORMAT => {
-                Ok(Chain { files, end: start, broken: None })
+                Ok(ChangesChain { files, end: start, broken: None })
             }
             broken => Err(broken.unwrap_or_else(|| self.missing(full))),
         }

@@ -18,12 +18,12 @@ use harbor_core::feed::NotedCommit;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 
-type Chain = [(PathBuf, ChangesHead)];
+type ChainFiles = [(PathBuf, ChangesHead)];
 
 /// What a first reading of the changes shows.
 pub(super) struct Plan<'a> {
     start: Position,
-    chain: &'a Chain,
+    chain: &'a ChainFiles,
     hasher: Hasher,
     /// The last commit that is to be applied, or the full backup.
     pub reached: Milestone,
@@ -42,7 +42,7 @@ enum Unfinished {
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(start: Milestone, chain: &'a Chain, point: RestorePoint) -> Result<Plan<'a>> {
+    pub fn new(start: Milestone, chain: &'a ChainFiles, point: RestorePoint) -> Result<Plan<'a>> {
         let hasher = Hasher::with_keys(chain[0].1.id_keys);
         let markers_object = hasher.id(MARKER);
         let (mut reached, mut unfinished, mut markers_bucket) = (start, None, Vec::new());
@@ -115,7 +115,7 @@ impl<'a> Plan<'a> {
 
 /// Damage is an error, unless it lies among the commits that are not wanted.
 fn each_commit(
-    chain: &Chain,
+    chain: &ChainFiles,
     after: Position,
     mut take: impl FnMut(&NotedCommit) -> Result<ControlFlow<()>>,
 ) -> Result<()> {

@@ -4,7 +4,7 @@ use super::{RETRY_PAUSE, TIMEOUT};
 use crate::backup::attempt::{self, Attempt, take_roots, withheld};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
-use crate::backup::subject::Subject;
+use crate::backup::subject::RestoreSubject;
 use crate::backup::{CheckedFile, Contents, Excerpt, Obstacle, RestoreMode, Restored, check_rereadable};
 use crate::encoding::envelope::unix_millis;
 use crate::feed::Position;
@@ -38,7 +38,7 @@ enum RestoreStep {
     BeginAttempt {
         mode: RestoreMode,
         contents: Contents,
-        subject: Subject,
+        subject: RestoreSubject,
         order: RestoreOrder,
     },
     WriteIn(Attempt, Vec<Entry>),
@@ -59,7 +59,7 @@ enum StepOutcome {
     /// By another command. No repeat can change that.
     Ended,
     LastOrder(u64),
-    Unfinished(Option<Subject>),
+    Unfinished(Option<RestoreSubject>),
     Counted(u64),
 }
 
@@ -305,7 +305,7 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
 
 fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepOutcome> {
     match step {
-        RestoreStep::AskSubject => return Subject::unfinished(harbor).map(StepOutcome::Unfinished),
+        RestoreStep::AskSubject => return RestoreSubject::unfinished(harbor).map(StepOutcome::Unfinished),
         RestoreStep::AskLastOrder => return RestoreOrder::last(harbor).map(StepOutcome::LastOrder),
         RestoreStep::BeginAttempt { mode, contents, subject, order } => {
             let begun = match attempt::obstacle(harbor, contents, mode)? {
