@@ -42,6 +42,12 @@ pub struct Milestone {
     pub unix_millis: i64,
 }
 
+impl From<Milestone31> for Milestone {
+    fn from(Milestone31 { position, unix_millis }: Milestone31) -> Milestone {
+        Milestone { position: position.into(), unix_millis }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Encoder {
     /// `None` before the first frame.

@@ -1,14 +1,13 @@
 //! What backups and archives of format 31 hold in another shape: their positions name no cold start.
 
-use super::format::Milestone;
 use harbor_core::Value;
 use harbor_core::feed::{FeedPosition31, NotedCommit};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Milestone31 {
-    position: FeedPosition31,
-    unix_millis: i64,
+    pub position: FeedPosition31,
+    pub unix_millis: i64,
 }
 
 #[derive(Deserialize)]
@@ -27,12 +26,6 @@ pub(super) struct ChangesHead31 {
     pub bytes: u64,
     pub checksum: u32,
     pub is_continued: bool,
-}
-
-impl From<Milestone31> for Milestone {
-    fn from(Milestone31 { position, unix_millis }: Milestone31) -> Milestone {
-        Milestone { position: position.into(), unix_millis }
-    }
 }
 
 impl From<NotedCommit31> for NotedCommit {

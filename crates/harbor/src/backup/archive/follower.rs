@@ -4,7 +4,7 @@
 
 use super::changes::ChangesFile;
 use super::followed::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
-use super::schedule::Schedule;
+use super::schedule::{Following, Schedule};
 use super::{Archive, CHANGES, ENDED, FULL, instalments};
 use crate::backup::file::{Contents, milestone_of};
 use crate::backup::format::Milestone;
@@ -12,7 +12,6 @@ use crate::error::{Error, Result};
 use crate::feed::Position;
 use harbor_core::feed::{FeedPage, FeedRefusal};
 use std::fs::{self, File};
-use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
@@ -25,17 +24,7 @@ const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
 const UNNAMED_FULL: &str = "next.backup";
 const UNNAMED_CHANGES: &str = "next.changes";
 
-/// How a [backup that follows the feed](crate::Admin::follow_backup) keeps its archive.
-#[derive(Clone, Copy, Debug)]
-#[non_exhaustive]
-pub struct Following {
-    /// How often it takes a full backup: by default, daily. A restore applies all changes since the last.
-    pub full_every: Duration,
-    /// How many of those it keeps, with all that has come since the oldest. One that a gap calls for does not count. By default it deletes nothing.
-    pub keep: Option<NonZeroUsize>,
-}
-
-/// What such a backup tells its caller.
+/// What a [backup that follows the feed](crate::Admin::follow_backup) tells its caller.
 #[derive(Debug)]
 #[non_exhaustive]
 pub enum FollowingNews {
@@ -59,12 +48,6 @@ struct Follower<'a> {
     /// The present of a while ago, which it has yet to come to, and when it last asked for that.
     goal: Option<Milestone>,
     asked_at: Option<Instant>,
-}
-
-impl Default for Following {
-    fn default() -> Following {
-        Following { full_every: Duration::from_hours(24), keep: None }
-    }
 }
 
 /// Goes on until `tell` returns false.

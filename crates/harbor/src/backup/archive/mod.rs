@@ -21,8 +21,9 @@ mod point;
 mod replay;
 mod schedule;
 
-pub use follower::{Following, FollowingNews};
+pub use follower::FollowingNews;
 pub use point::RestorePoint;
+pub use schedule::Following;
 
 use super::draft::Draft;
 use super::file::{Reader, milestone_of, verify};

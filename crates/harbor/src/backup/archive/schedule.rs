@@ -3,15 +3,32 @@
 //! A gap calls for a full backup too, and a burst of writes brings one gap after another. So a backup is *regular* only if it
 //! is a whole period after the last that was. No other takes an old one's place.
 
-use super::{Archive, CHANGES, ENDED, FULL, Following};
+use super::{Archive, CHANGES, ENDED, FULL};
 use crate::feed::Position;
+use std::num::NonZeroUsize;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
+
+/// How a [backup that follows the feed](crate::Admin::follow_backup) keeps its archive.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct Following {
+    /// How often it takes a full backup: by default, daily. A restore applies all changes since the last.
+    pub full_every: Duration,
+    /// How many of those it keeps, with all that has come since the oldest. One that a gap calls for does not count. By default it deletes nothing.
+    pub keep: Option<NonZeroUsize>,
+}
 
 pub(super) struct Schedule {
     how: Following,
     /// Oldest first.
     regular: Vec<(Position, SystemTime)>,
+}
+
+impl Default for Following {
+    fn default() -> Following {
+        Following { full_every: Duration::from_hours(24), keep: None }
+    }
 }
 
 impl Schedule {
