@@ -18,7 +18,7 @@ use harbor_core::planted::Bug;
 use std::ops::Bound;
 
 /// Of the tree, with their values.
-type Entries = Vec<(Bytes, Bytes)>;
+type FoundEntries = Vec<(Bytes, Bytes)>;
 
 /// Which rows are wanted. Its values are CBOR if it has an index, and otherwise stored keys.
 #[derive(Clone)]
@@ -97,7 +97,7 @@ impl RawTable<'_> {
         &self,
         parts: &mut dyn Parts,
         selection: &Selection,
-    ) -> Result<(Option<&StoredIndex>, Entries)> {
+    ) -> Result<(Option<&StoredIndex>, FoundEntries)> {
         let (index, spans) = self.spans(selection, parts.has_planted(Bug::SkipStripe))?;
         settle_entries(parts)?;
         let entries = if self.exists() { spans.read(&self.tree.0, parts)? } else { Vec::new() };
