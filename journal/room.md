@@ -31,7 +31,8 @@ Each member tells its hub what it can still store (`log/space.rs`). Its *share* 
 |---|---|
 | Any member lacks room for a log of three shares and four reserves | The log's budget shrinks, down to a share and a quarter |
 | A member has less free than twice its log | It packs its records, as for a rewrite |
-| Any has under three shares free | A checkpoint goes in slices, each a third of the least room |
+| Any has under three shares free | A checkpoint goes in steps, each a third of the least room |
+| No majority has two shares and eight segments | The feed drops its oldest changes |
 | No majority has room for that least budget and two reserves | Writes that add data are refused |
 | And the log is over its budget | Heavy writes that free nothing wait for the checkpoint, for five timeouts at most |
 | No majority has one reserve free | Writes that free nothing wait for a checkpoint. After five timeouts they are refused |
@@ -43,8 +44,8 @@ At first a checkpoint kept its usual pace, of twice the writes at most. Beside c
 It used to begin at an eighth of the writes, and to hurry only once refusals had begun. On disks of four shares, one client that overwrote 500 keys beside cold data was refused in 27 to 41 spells.
 Now none of its 1,200 writes of 500 KB is, on disks of 4 shares or of 2.2 (three processes, 100 MiB, one run each).
 
-An epoch takes a quarter of a reserve from it at most, since a later slice can take only all of an epoch or none.
-A member keeps four free segments allocated, for when another program takes the rest. When it is short, they may hold only a quarter of its room: a record that makes its segment grow cannot use them.
+An epoch takes a quarter of a reserve from it at most, since a later step can take only all of an epoch or none.
+A member [holds four free segments](held-room.md), for when another program takes the rest.
 
 **With a minority down,** k falls, and a share in the new code is larger: at 7 of 15 it is four times as large. But nothing need be coded again. Members were judged by the new share all the same, and refused every new key on disks that were 23% used.
 Now a member's share is what its log can hold of the data: no less than in the widest code that the log still has, and no more than the log. What recoding would add is the *debt*.
@@ -63,7 +64,7 @@ A refusal begins only when members have heard of it. So what they can send befor
 | The windows of all hubs are a 32nd of the least room on disk, and an eighth of a reserve of memory. With no memory limit, and room on a majority for eight budgets from each member, there is none | With an eighth of the disk, the tables outgrew it before their size was known |
 | Light records, heavy ones and those that need an epoch of their own each have a window | Otherwise small ones wait behind a bulk load, and a large one for ever behind them |
 | Each record says by which news its member judged it. If the news is now worse, it is accepted only within one more window. Beyond that its member is fenced, hears the news, and judges it again | Only the member knows whether the transaction has an excuse, such as a pop |
-| Members refuse a record that is larger than a third of their hub's part of the room | A checkpoint's slice takes another third |
+| Members refuse a record that is larger than a third of their hub's part of the room | A checkpoint's step takes another third |
 
 | Who holds the credit | Verdict |
 |---|---|
@@ -76,8 +77,6 @@ To turn down one record, and not fence its member, would need a new way to undo 
 The guests' overdraft stays (`hub/guests/overdraft.rs`). It answers another question: how far to trust an excuse.
 
 ## What is left
-- A minority whose disks fill still stops.
-- Another program can take the space after the check, and [a store keeps none in hand](bugs/1743-restart-fills-disks-that-refuse-writes.md).
 - Where one transaction writes a twentieth of the disk, and the disks already refuse new data, overwrites may stay refused until keys are deleted.
 - [Several hubs](bugs/1228-memory-limit-can-be-passed.md) may each accept one large record at the same moment.
 
