@@ -33,11 +33,6 @@ pub const MAX_BUSY_BODIES: usize = 32;
 /// How often a body may wait for a confirmation before those waits count against its turn and its time limit.
 /// A few waits are due to the disks; many are due to the body.
 pub const FREE_CONFIRMATIONS: u32 = 8;
-/// What the memory limit counts for an object whose value has so many bytes.
-pub const fn counted_bytes(value: usize) -> usize {
-    value + super::memory::OBJECT_OVERHEAD
-}
-
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
 /// The most keys that one transaction may use. One that writes nothing may discover as many more as it may have parts.

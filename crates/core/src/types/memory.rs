@@ -203,6 +203,11 @@ pub(crate) const OBJECT_OVERHEAD: usize = 12;
 /// And what it takes in its home's process, at most.
 const REAL_OBJECT_OVERHEAD: usize = 160;
 
+/// What the memory limit counts for an object whose value has so many bytes.
+pub const fn counted_bytes(value: usize) -> usize {
+    value + OBJECT_OVERHEAD
+}
+
 /// The bytes that writes add, as the memory limit counts and as a process does. They may be negative.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct AddedBytes([isize; 2]);

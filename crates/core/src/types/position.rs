@@ -4,7 +4,6 @@
 //! start draws a name, and a position has the name of the start in which the last epoch behind it was filled.
 
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT};
-use super::recovery_point::before;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -61,7 +60,7 @@ impl Starts {
 
     /// Whether this history has been at a position that is not ahead of it. `None` if it no longer knows.
     pub fn has_been_at(&self, position: FeedPosition, opening: Epoch) -> Option<bool> {
-        let last = if position.commits == 0 { before(position.epoch) } else { position.epoch };
+        let last = Epoch(position.epoch.0.saturating_sub((position.commits == 0).into()));
         let name = self.name_of(last, opening);
         (name != NAMELESS || self.opened.len() < MOST_STARTS).then_some(name == position.start)
     }
