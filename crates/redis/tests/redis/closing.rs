@@ -117,3 +117,14 @@ fn bug_3160_a_node_that_stops_gives_no_error_to_a_waiting_worker_or_to_one_that_
     assert_eq!(workers.each_mut().map(Client::reply), ["closed"; 2]);
     assert_eq!(cluster.client(0).reply(), "closed");
 }
+
+#[test]
+fn a_worker_that_waits_on_a_cut_off_node_gets_no_error() {
+    let cluster = Cluster::start_with(3, |config, _| config.settings.give_up_after_ms = Some(2000.0));
+    let mut worker = cluster.client(0);
+    worker.send(b"BRPOP jobs 0\r\n");
+    crate::blocking::await_waiters(&cluster, 1);
+    cluster.nodes[1..].iter().for_each(harbor::Harbor::halt);
+    let reply = worker.reply();
+    harbor_known_bugs::expect_failure(4080, "-TRYAGAIN", || assert_eq!(reply, "closed"));
+}
