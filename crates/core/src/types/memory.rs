@@ -253,6 +253,16 @@ mod tests {
     }
 
     #[test]
+    fn full_disks_take_a_removal_only_if_it_is_small_or_frees_something() {
+        let takes = |level, bytes, growth| {
+            !Memory { level, ..Memory::default() }.refuses(bytes, growth, Excuse { bytes: 0, removes: true })
+        };
+        assert!(takes(Fullness::DisksFull, 100, 0) && takes(Fullness::DisksFull, 1 << 20, -1));
+        assert!(!takes(Fullness::DisksFull, 1 << 20, 0));
+        assert!(!takes(Fullness::DisksSpent, 100, -100));
+    }
+
+    #[test]
     fn waste_may_take_one_reserve_and_workers_a_second() {
         assert_eq!(admits(100, 0, false), [true, true]);
         assert_eq!(admits(101, 0, false), [false, true]);
