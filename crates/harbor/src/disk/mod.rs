@@ -4,10 +4,10 @@ mod aio;
 mod directory;
 mod extents;
 mod file;
-mod held_room;
 mod outer_marks;
 mod owner;
 mod remnant;
+mod room;
 mod space;
 mod store;
 #[cfg(test)]

@@ -13,10 +13,9 @@
 //! another tenure only under the exclusive lock. So a frozen keeper's late write lands in no other keeper's file.
 
 use super::directory::{SyncedLayout, sync_parents};
-use super::file::{
-    Aligned, Handle, answer_refusal, as_refusal, open_direct, read_pages, with_descriptor, with_room,
-};
+use super::file::{Aligned, Handle, open_direct, read_pages, with_descriptor};
 use super::owner;
+use super::room::{answer_refusal, as_refusal, with_room};
 use crate::config::{Config, NodeConfig};
 use crate::error::{Error, Result};
 use crate::os::{

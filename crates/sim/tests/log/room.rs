@@ -249,6 +249,9 @@ fn burst_from_guests(setup: Setup, adds: bool) {
         expect_no_disk_to_fill(&mut story, ms(1000));
     }
     writes.into_iter().for_each(|write| _ = story.wait_for(write));
+    let added =
+        status(&story, story.view().shards[0].home).object_bytes.saturating_sub(taken as u64 * VALUE_BYTES);
+    assert!(added < COPY / 8, "a disk has filled: {added} bytes more were taken than it had room for");
     let deletion = story.submit(NodeId(0), txn().set("stack20", 0));
     assert_eq!(
         story.wait_for(deletion).outcome,

@@ -47,16 +47,16 @@ pub(super) struct Checkpointer {
     /// The blocks from this epoch on rebuild its shards.
     pub log_start: Epoch,
     /// With the place among those shards that it has come to.
-    checkpoint: Option<(usize, Walk)>,
+    checkpoint: Option<(usize, TableWalk)>,
 }
 
 /// Logs every object of one table for a new log id, but for those that the recovered tail writes.
 pub(super) struct Rewrite {
-    walk: Walk,
+    walk: TableWalk,
     in_tail: BTreeSet<ObjectId>,
 }
 
-struct Walk {
+struct TableWalk {
     target: Epoch,
     /// Where the part begins that it walks next, if there is one.
     next_part: Option<ObjectId>,
@@ -125,7 +125,7 @@ impl Checkpointer {
         self.checkpoint.take_if(|(_, walk)| walk.target <= self.log_start);
         let targets = [trim.target, trim.needed].into_iter().map(|target| target.min(end));
         if let Some(target) = targets.filter(|&it| it <= furthest).max().filter(|&it| it > self.log_start) {
-            self.checkpoint.get_or_insert_with(|| (0, Walk::to(target)));
+            self.checkpoint.get_or_insert_with(|| (0, TableWalk::to(target)));
         }
         let Some((place, walk)) = &mut self.checkpoint else { return entries };
         let allowance = |&(table, written): &(&Replica, usize)| {
@@ -146,7 +146,7 @@ impl Checkpointer {
 
 impl Rewrite {
     pub fn new(in_tail: BTreeSet<ObjectId>) -> Rewrite {
-        Rewrite { walk: Walk::to(ENDLESS), in_tail }
+        Rewrite { walk: TableWalk::to(ENDLESS), in_tail }
     }
 
     /// The next `bytes`, or a little more. Nothing writes these objects before the view is live, so each belongs to the very
@@ -160,9 +160,9 @@ impl Rewrite {
     }
 }
 
-impl Walk {
-    fn to(target: Epoch) -> Walk {
-        Walk { target, next_part: Some(ObjectId(0)), due: Vec::new(), credit: 0, skips: 0 }
+impl TableWalk {
+    fn to(target: Epoch) -> TableWalk {
+        TableWalk { target, next_part: Some(ObjectId(0)), due: Vec::new(), credit: 0, skips: 0 }
     }
 
     /// For the next epoch. Where it `is_pressed`, the disks cannot afford many epochs that only pass objects over.
