@@ -24,7 +24,8 @@ import msgspec
 from ._compare import SCALARS, field_getter, flat_copier, is_same
 from ._errors import EncodingError
 from ._models import dump, validate
-from ._native import AMBIGUOUS, Stored, may_have_stored
+from ._native import AMBIGUOUS, EntryType, Stored, may_have_stored
+from ._types import describe
 
 T = TypeVar("T")
 
@@ -51,13 +52,14 @@ class Misfit(Exception):
 class Codec(Generic[T]):
     """Turns values of one type into what the native half stores, and back. With `Any`, they must be plain already."""
 
-    __slots__ = ("_what", "_type", "_upgrades", "_or_unchecked")
+    __slots__ = ("_what", "_type", "_upgrades", "_or_unchecked", "_entry_type")
 
     def __init__(
         self, what: object, type: Any, upgrade_from: Upgrades[T] | None = None, or_unchecked: bool = False
     ) -> None:
         self._what, self._type, self._or_unchecked = what, type, or_unchecked
         self._upgrades = {} if upgrade_from is None else _checked(upgrade_from, type)
+        self._entry_type: EntryType | None = None
 
     def encode(self, value: T) -> Any:
         try:
@@ -100,6 +102,16 @@ class Codec(Generic[T]):
         except Misfit as problem:
             raise self._error(problem) from None
         return value
+
+    def decode_entry(self, plain: Any) -> T:
+        """For an entry of a stream, which a Redis client may have added. Such a client has only strings."""
+        try:
+            return self.decode(plain)
+        except EncodingError:
+            self._entry_type = self._entry_type or EntryType(describe(self._type))
+            if not (meant := self._entry_type.meant(plain)):
+                raise
+        return self.decode(meant[0])
 
     def decode_all(self, plains: list[Any]) -> list[T]:
         """`decode` of each. If that would change none, it returns the same list."""

@@ -31,7 +31,8 @@ def records(cls: type[R], found: Iterable[dict[str, Any]], codec: object) -> lis
 class Edit(Generic[T]):
     """One change to a collection.
 
-    put: The entry `key` of a map, a table, a hash or a stream has `value`. A stream's `key` is the text of its id.
+    put: The entry `key` of a map, a table, a hash or a stream has `value`. A stream's `key` is the text of its id,
+        and an entry that names a field twice is a list of pairs.
     add: A set has the member `key`, and in a sorted set it has `score`.
     remove: The entry or the member `key` is gone.
     splice: Counting from one `end` of a queue, so many items are `skipped`, and the next so many are `removed`. In their
@@ -46,6 +47,7 @@ class Edit(Generic[T]):
     removed: int = 0
     _value: _native.Unread | None = field(default=None, repr=False)
     _items: Sequence[_native.Unread] = field(default=(), repr=False)
+    _is_of_stream: bool = field(default=False, repr=False)
     _codec: Codec[T] = field(repr=False)
 
     @property
@@ -53,6 +55,8 @@ class Edit(Generic[T]):
         """Raises `EncodingError` if it does not fit the reader's type."""
         if self._value is None:
             raise EncodingError(f"only a put has a value, and this is {self!r}")
+        if self._is_of_stream:
+            return self._codec.decode_entry(self._value.entry())
         return self._codec.decode(self._value.plain())
 
     @property

@@ -84,6 +84,7 @@ class Inbox:
 @final
 class Unread:
     def plain(self) -> Any: ...
+    def entry(self) -> Any: ...
 
 @final
 class Listed:
@@ -116,7 +117,11 @@ class MapHandle:
 
 @final
 class StreamHandle:
-    def __new__(cls, key: bytes, of: object) -> StreamHandle: ...
+    def __new__(cls, key: bytes) -> StreamHandle: ...
+
+@final
+class EntryType:
+    def __new__(cls, of: object) -> EntryType: ...
     def meant(self, plain: object) -> list[Any]: ...
 
 @final

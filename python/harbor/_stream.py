@@ -9,7 +9,6 @@ from ._codec import Codec, Upgrades
 from ._collections import Counted
 from ._errors import EncodingError
 from ._tx import Tx
-from ._types import describe
 
 T = TypeVar("T")
 
@@ -109,7 +108,7 @@ class Stream(Counted, Generic[T]):
         or_unchecked: bool = False,
     ) -> None:
         super().__init__(key)
-        self._handle = _native.StreamHandle(self.key, describe(type))
+        self._handle = _native.StreamHandle(self.key)
         self._items: Codec[T] = Codec(self.key, type, upgrade_from, or_unchecked)
 
     def group(self, name: str | bytes) -> "StreamGroup[T]":
@@ -172,11 +171,8 @@ class Stream(Counted, Generic[T]):
 
     def _decode(self, id: StreamId, plain: Any) -> T:
         try:
-            return self._items.decode(plain)
+            return self._items.decode_entry(plain)
         except EncodingError as error:
-            # A Redis client has only strings.
-            for meant in self._handle.meant(plain):
-                return self._items.decode(meant)
             raise EncodingError(f"the entry {id}: {error}") from None
 
 

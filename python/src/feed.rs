@@ -3,12 +3,13 @@
 use crate::answers::{Answers, Made, Source};
 use crate::errors::to_exception;
 use crate::fork::ParentOnly;
+use crate::requests::list;
 use crate::values::{key_to_python, to_python};
 use ciborium::Value;
 use futures_channel::oneshot;
 use harbor::collections::{AnyKey, Item};
 use harbor::feed::{Change, Commit, Edit, End, Position};
-use harbor::{Error, Failure, Harbor, Message, Result, Subscriber};
+use harbor::{Error, Failure, Harbor, Kind, Message, Result, Subscriber};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -23,6 +24,14 @@ pub struct Unread(Item);
 impl Unread {
     fn plain<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         to_python(py, &self.0.decode::<Value>().map_err(|error| to_exception(py, error))?)
+    }
+
+    /// The same for a stream's entry. One that names a field twice fits no `dict`, and is a list of pairs.
+    fn entry<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.plain(py).or_else(|error| {
+            let Ok(Value::Map(fields)) = self.0.decode() else { return Err(error) };
+            to_python(py, &list(fields.into_iter().map(|(name, value)| list([name, value]))))
+        })
     }
 }
 
@@ -161,7 +170,7 @@ fn of_changes<'py>(py: Python<'py>, changes: &[Change]) -> PyResult<Vec<Bound<'p
                 fields.set_item("kind", kind.name())?;
                 fields.set_item(
                     "_edits",
-                    edits.iter().map(|it| of_edit(py, it)).collect::<PyResult<Vec<_>>>()?,
+                    edits.iter().map(|it| of_edit(py, *kind, it)).collect::<PyResult<Vec<_>>>()?,
                 )?;
                 fields.set_item("expires", expires.map(|millis| millis as f64 / 1000.0))?;
                 "edited"
@@ -177,11 +186,14 @@ fn of_changes<'py>(py: Python<'py>, changes: &[Change]) -> PyResult<Vec<Bound<'p
     changes.iter().map(of_change).collect()
 }
 
-pub fn of_edit<'py>(py: Python<'py>, edit: &Edit) -> PyResult<Bound<'py, PyDict>> {
+pub fn of_edit<'py>(py: Python<'py>, kind: Kind, edit: &Edit) -> PyResult<Bound<'py, PyDict>> {
     let fields = PyDict::new(py);
     let set_key = |key: AnyKey| fields.set_item("key", key_to_python(py, key)?);
     let what = match edit {
         Edit::Put { key, value } => {
+            if kind == Kind::Stream {
+                fields.set_item("_is_of_stream", true)?;
+            }
             set_key(key.clone()).and(fields.set_item("_value", Unread(value.clone()))).map(|()| "put")?
         }
         Edit::Add { member, score } => {

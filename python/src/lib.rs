@@ -37,7 +37,7 @@ mod native {
     #[pymodule_export]
     use crate::stored::{Stored, may_have_stored};
     #[pymodule_export]
-    use crate::streams::StreamHandle;
+    use crate::streams::{EntryType, StreamHandle};
     #[pymodule_export]
     use crate::tables::TableHandle;
     #[pymodule_export]

@@ -13,19 +13,30 @@ use std::ops::Bound::{Excluded, Unbounded};
 #[pyclass(frozen, module = "harbor._native")]
 pub struct StreamHandle {
     stream: Stream<Value>,
-    of: ValueType,
 }
 
 #[pymethods]
 impl StreamHandle {
     #[new]
-    fn new(key: &[u8], of: &Bound<PyAny>) -> PyResult<StreamHandle> {
-        Ok(StreamHandle { stream: Stream::new(key), of: described(of)? })
+    fn new(key: &[u8]) -> StreamHandle {
+        StreamHandle { stream: Stream::new(key) }
+    }
+}
+
+/// The type by which a stream's entries are read.
+#[pyclass(frozen, module = "harbor._native")]
+pub struct EntryType(ValueType);
+
+#[pymethods]
+impl EntryType {
+    #[new]
+    fn new(of: &Bound<PyAny>) -> PyResult<EntryType> {
+        described(of).map(EntryType)
     }
 
     /// What a Redis client means by an item of strings, as a list of one. It is empty if that is not of the stream's type.
     fn meant<'py>(&self, plain: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        to_python(plain.py(), &list(fields::meant(&from_python(plain)?, &self.of).and_then(Result::ok)))
+        to_python(plain.py(), &list(fields::meant(&from_python(plain)?, &self.0).and_then(Result::ok)))
     }
 }
 

@@ -139,7 +139,7 @@ impl Listed {
 
     /// The edits that make a collection of nothing. A scan has none.
     fn edits<'py>(&self, py: Python<'py>) -> PyResult<Option<Vec<Bound<'py, PyDict>>>> {
-        let Found::Change(Change::Edited { edits, .. }) = &*self.0 else { return Ok(None) };
-        edits.iter().map(|edit| of_edit(py, edit)).collect::<PyResult<_>>().map(Some)
+        let Found::Change(Change::Edited { kind, edits, .. }) = &*self.0 else { return Ok(None) };
+        edits.iter().map(|edit| of_edit(py, *kind, edit)).collect::<PyResult<_>>().map(Some)
     }
 }
