@@ -28,7 +28,7 @@ In a trial of the design the order was serial in 700 seeds, and with departures 
 
 **A floor marks what was dropped.** Each home drops its own oldest pieces, and empties the newest of them in place. That is in the same shard and epoch, so no state lacks a piece and shows no sign of it. A floor object of its own might lie in another shard after a split.
 
-**Readers are served by their hubs,** which fetch each stretch once, unfiltered, and filter it for each. A refusal, and the present position, wait for a fresh epoch, since a hub that is cut off could give a stale one.
+**Readers are served by their hubs,** which fetch each stretch once, unfiltered, and [search it for each](serving-readers.md). A refusal, and the present position, wait for a fresh epoch, since a hub that is cut off could give a stale one.
 
 A note has a subject, which is a name, everything or unknown; or [a channel](messages.md), or [the patches](restoring-to-a-moment.md) for a backup.
 

@@ -15,7 +15,7 @@ pub use super::position::{FeedPosition, FeedPosition31};
 /// The most prefixes that may be watched, and the longest of them. Every node stores them with each view.
 pub const MAX_PREFIXES: usize = 64;
 pub const MAX_PREFIX_BYTES: usize = 256;
-/// A record whose notes would be longer has only [`NoteSubject::Unknown`].
+/// A record whose notes would be longer has only [`NoteSubject::Unknown`], for the prefix that their names share.
 pub const MAX_NOTES_BYTES: usize = MAX_RECORD_BYTES;
 
 /// What the operator has asked of the feed.
@@ -37,7 +37,7 @@ pub struct Feed {
     /// How many policies have been ordered, up to this one.
     pub revision: u64,
     pub policy: FeedPolicy,
-    /// The first epoch of each prefix. One that is missing begins with this view.
+    /// Since when each of these prefixes has been covered with no break. What none of them covers begins with this view.
     pub(crate) since: Vec<(Vec<u8>, Epoch)>,
     /// The same for the patches.
     pub(crate) patches_since: Option<Epoch>,
@@ -71,6 +71,9 @@ pub enum NoteSubject<'a> {
     /// A message to this channel.
     Channel(#[serde(serialize_with = "as_bytes")] &'a [u8]),
 }
+
+/// A subject and a body.
+pub type Note<'a> = (NoteSubject<'a>, &'a [u8]);
 
 /// Which notes a reader gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +168,10 @@ impl FeedPolicy {
         self.keeps_patches || !self.interrupted_backups.is_empty()
     }
 
+    fn covers(&self, prefix: &[u8]) -> bool {
+        self.prefixes.iter().any(|watched| prefix.starts_with(watched))
+    }
+
     pub fn is_valid(&self) -> bool {
         self.prefixes.len() <= MAX_PREFIXES && self.prefixes.iter().all(|it| it.len() <= MAX_PREFIX_BYTES)
     }
@@ -196,16 +203,15 @@ impl Feed {
     pub(crate) fn start_of(&self, topic: &FeedTopic, opening: Epoch) -> Option<Epoch> {
         match topic {
             FeedTopic::Names(prefix) => {
-                let covering = self.policy.prefixes.iter().filter(|watched| prefix.starts_with(watched));
-                covering.map(|watched| self.since(watched).unwrap_or(opening)).min()
+                self.policy.covers(prefix).then(|| self.since(prefix).unwrap_or(opening))
             }
             FeedTopic::Patches => self.policy.has_patches().then(|| self.patches_since.unwrap_or(opening)),
             FeedTopic::Channels(_) => Some(Epoch(0)),
         }
     }
 
-    fn since(&self, watched: &[u8]) -> Option<Epoch> {
-        self.since.iter().find(|(prefix, _)| prefix == watched).map(|&(_, epoch)| epoch)
+    fn since(&self, prefix: &[u8]) -> Option<Epoch> {
+        self.since.iter().filter(|(covered, _)| prefix.starts_with(covered)).map(|&(_, epoch)| epoch).min()
     }
 
     /// `opening` is the view's first epoch, or any later one up to this.
@@ -237,8 +243,16 @@ impl FeedOrders {
 
     /// `opened` is the first epoch of the view that ends, if that has had a recovery point.
     pub fn begin_view(&mut self, era: Incarnation, opened: Option<Epoch>, starts: Starts) {
-        let kept = self.in_view.policy.prefixes.intersection(&self.policy.prefixes);
-        let since = kept.filter_map(|it| Some((it.clone(), self.in_view.since(it).or(opened)?))).collect();
+        let old = &self.in_view;
+        let former =
+            BTreeSet::from_iter(old.since.iter().map(|(prefix, _)| prefix).chain(&old.policy.prefixes));
+        let named = self
+            .policy
+            .prefixes
+            .iter()
+            .chain(former.into_iter().filter(|it| !self.policy.prefixes.contains(*it)));
+        let kept = named.filter(|it| old.policy.covers(it) && self.policy.covers(it)).take(2 * MAX_PREFIXES);
+        let since = kept.filter_map(|it| Some((it.clone(), old.since(it).or(opened)?))).collect();
         let keeps_patches = self.in_view.policy.has_patches() && self.policy.has_patches();
         let patches_since = self.in_view.patches_since.or(opened).filter(|_| keeps_patches);
         let stays_off =
@@ -283,28 +297,40 @@ impl Prefixes {
 
 impl Notes {
     pub fn add(&mut self, subject: NoteSubject, body: &[u8]) {
-        if self.0.len() <= MAX_NOTES_BYTES {
-            postcard::to_io(&(subject, body.len()), &mut self.0).expect("a vector takes any write");
-            self.0.extend_from_slice(body);
-        }
+        let body = if self.0.len() <= MAX_NOTES_BYTES { body } else { &[] };
+        postcard::to_io(&(subject, body.len()), &mut self.0).expect("a vector takes any write");
+        self.0.extend_from_slice(body);
     }
 
-    pub fn into_value(mut self) -> Value {
-        if self.0.len() > MAX_NOTES_BYTES {
-            self.0.clear();
-            self.add(NoteSubject::Unknown, &[]);
+    pub fn into_value(self) -> Value {
+        if self.0.len() <= MAX_NOTES_BYTES {
+            return self.0[..].into();
         }
-        self.0[..].into()
+        let prefixes = Notes::read(&self.0).map(|(subject, body)| match subject {
+            NoteSubject::Name(name) => name,
+            NoteSubject::Unknown => body,
+            _ => &[],
+        });
+        let shared =
+            prefixes.reduce(|one, next| &one[..one.iter().zip(next).take_while(|(a, b)| a == b).count()]);
+        let mut unknown = Notes::default();
+        unknown.add(NoteSubject::Unknown, shared.unwrap_or_default());
+        unknown.0[..].into()
     }
 
     /// Bytes that are no notes end them with [`NoteSubject::Unknown`]. Only a guest can have sent those.
-    pub fn read(mut bytes: &[u8]) -> impl Iterator<Item = (NoteSubject<'_>, &[u8])> + Clone {
+    pub fn read(mut bytes: &[u8]) -> impl Iterator<Item = Note<'_>> + Clone {
         std::iter::from_fn(move || {
-            let next = (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?;
             let note;
-            (note, bytes) = next.unwrap_or(((NoteSubject::Unknown, &[][..]), &[]));
+            (note, bytes) = Notes::take(bytes)?;
             Some(note)
         })
+    }
+
+    /// The first note, and the bytes after it.
+    pub(crate) fn take(bytes: &[u8]) -> Option<(Note<'_>, &[u8])> {
+        (!bytes.is_empty())
+            .then(|| postcard::take_from_bytes(bytes).unwrap_or(((NoteSubject::Unknown, &[][..]), &[])))
     }
 
     /// A record's notes, after one with the patches of its writes. No limit applies to that.
@@ -313,32 +339,6 @@ impl Notes {
             patches.fold(Vec::new(), |body, it| postcard::to_extend(&it, body).expect("a vector grows"));
         let head = postcard::to_stdvec(&(NoteSubject::Patches, body.len())).expect("a vector grows");
         [&head, &body, notes].concat()[..].into()
-    }
-
-    /// Those that concern the reader of a topic.
-    pub(crate) fn for_reader(notes: &Value, topic: &FeedTopic) -> Value {
-        if *topic == FeedTopic::Patches {
-            return match postcard::take_from_bytes::<(NoteSubject, &[u8])>(notes) {
-                Ok(((NoteSubject::Patches, _), [])) => notes.clone(),
-                Ok(((NoteSubject::Patches, _), rest)) => notes[..notes.len() - rest.len()].into(),
-                _ => Value::ABSENT,
-            };
-        }
-        let concerns = |(subject, body): &(NoteSubject, &[u8])| match (subject, topic) {
-            (NoteSubject::Name(name), FeedTopic::Names(prefix))
-            | (NoteSubject::Channel(name), FeedTopic::Channels(prefix)) => name.starts_with(prefix),
-            (NoteSubject::Everything, FeedTopic::Names(_)) => true,
-            (NoteSubject::Unknown, FeedTopic::Names(prefix)) => {
-                body.starts_with(prefix) || prefix.starts_with(body)
-            }
-            _ => false,
-        };
-        if Notes::read(notes).all(|note| concerns(&note)) {
-            return notes.clone();
-        }
-        let mut kept = Notes::default();
-        Notes::read(notes).filter(concerns).for_each(|(subject, body)| kept.add(subject, body));
-        kept.into_value()
     }
 }
 
@@ -367,28 +367,30 @@ mod tests {
         assert_eq!(order(1, &["berth:"], Some(5)), Some(100));
         assert_eq!(order(1, &[], None), Some(100), "a late copy has counted");
         assert_eq!(order(2, &["berth:", "b"], Some(20)), Some(20));
-        assert_eq!(order(3, &["b"], Some(30)), Some(30));
+        assert_eq!(order(3, &["b"], Some(30)), Some(20));
         assert_eq!(order(4, &["berth:77"], Some(40)), None);
         assert_eq!(order(5, &["b"], Some(50)), Some(100));
     }
 
     #[test]
-    fn patches_that_a_writer_has_forged_reach_nobody() {
-        let mut forged = Notes::default();
-        forged.add(NoteSubject::Patches, b"forged");
-        let notes = Notes::after_patches(std::iter::empty(), &forged.into_value());
-        let read = Notes::for_reader(&notes, &FeedTopic::Patches);
-        assert_eq!(Vec::from_iter(Notes::read(&read)), [(NoteSubject::Patches, &[][..])]);
+    fn bug_4150_a_prefix_keeps_its_start_while_any_watch_covers_it() {
+        let mut orders = FeedOrders::default();
+        for (revision, prefix) in (1..).zip(["ab", "a", "abc", "", "abc"]) {
+            orders.take(revision, FeedPolicy { prefixes: [prefix.into()].into(), ..FeedPolicy::default() });
+            orders.begin_view(Incarnation(1), Some(Epoch(revision - 1)), Starts::default());
+            let start =
+                |prefix: &[u8]| orders.in_view.start_of(&FeedTopic::Names(prefix.into()), Epoch(revision));
+            assert_eq!(start(b"abc"), Some(Epoch(1)));
+            assert_eq!(start(b"ax"), matches!(prefix, "a" | "").then_some(Epoch(revision)));
+        }
     }
 
     #[test]
-    fn garbled_notes_say_that_anything_may_have_changed() {
-        let mut notes = Notes::default();
-        notes.add(NoteSubject::Name(b"crane"), b"up");
-        let whole = notes.into_value();
-        let berths = FeedTopic::Names(b"berth"[..].into());
-        assert_eq!(Notes::for_reader(&whole, &berths), Value::ABSENT);
-        let cut = Notes::for_reader(&whole[..whole.len() - 1].into(), &berths);
-        assert_eq!(Vec::from_iter(Notes::read(&cut)), [(NoteSubject::Unknown, &[][..])]);
+    fn bug_3171_notes_that_are_too_long_are_a_gap_only_under_their_own_prefix() {
+        let (mut notes, body) = (Notes::default(), vec![0; MAX_NOTES_BYTES]);
+        [b"jobs:11", b"jobs:12", b"jobs:20"]
+            .iter()
+            .for_each(|name| notes.add(NoteSubject::Name(*name), &body));
+        assert_eq!(Vec::from_iter(Notes::read(&notes.into_value())), [(NoteSubject::Unknown, &b"jobs:"[..])]);
     }
 }

@@ -37,6 +37,8 @@ pub struct Counters {
     pub messages_handled: u64,
     /// Objects that it has asked for, let in, admitted, offered or passed on: a measure of its loop's work.
     pub objects_handled: u64,
+    /// Notes of the feed that it has looked at for readers, as a hub.
+    pub notes_examined: u64,
     /// Times that its periodic check has looked at a transaction.
     pub txns_checked: u64,
     /// Links crossed by objects on their way to a transaction, counted by the sender.

@@ -53,8 +53,8 @@ impl Commits {
         self.take(Commit::read)?.ok()
     }
 
-    /// Up to `most` commits, for any executor. If there are none for about a second, the batch is empty, and only the
-    /// [position](Commits::position) may have moved.
+    /// Up to `most` commits, for any executor. If it has caught up, and none comes for about a second, the batch is
+    /// empty, and only the [position](Commits::position) may have moved.
     pub async fn next_batch(&mut self, most: usize) -> Result<Vec<Commit>> {
         self.await_batch(most).await?;
         self.batch_at_hand(most, Commit::read)

@@ -99,6 +99,7 @@ impl<B: Body> World<B> {
             busy_until: Time(0),
             idle_polls: 0,
             objects_handled: 0,
+            notes_examined: 0,
             experience: (0, None),
         });
         let life = machine.life;

@@ -255,6 +255,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.messages_sent += more.messages_sent;
     total.messages_handled += more.messages_handled;
     total.objects_handled += more.objects_handled;
+    total.notes_examined += more.notes_examined;
     total.txns_checked += more.txns_checked;
     total.object_hops += more.object_hops;
     total.rerouted += more.rerouted;

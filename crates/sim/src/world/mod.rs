@@ -64,6 +64,8 @@ use writable::Writable;
 const MOST_IDLE_POLLS: u32 = 10_000;
 /// Polls take no time here. A real one that worked on more would make its node miss heartbeats.
 const MOST_OBJECTS_IN_A_POLL: u64 = 200_000;
+/// For the feed's readers it may look at as many notes as a window has objects, and at those of one search.
+const SEARCH_NOTES: u64 = 64;
 
 pub struct World<B> {
     setup: Setup,
@@ -137,6 +139,7 @@ struct Process<B> {
     idle_polls: u32,
     /// As of its last poll.
     objects_handled: u64,
+    notes_examined: u64,
     /// How many rare paths it has reached, and its view.
     experience: (usize, Option<ViewId>),
 }
@@ -495,6 +498,10 @@ impl<B: Body> World<B> {
             "node {id} got a message that breaks the protocol: {:?}",
             counters.rare
         );
+        let notes =
+            counters.notes_examined - std::mem::replace(&mut process.notes_examined, counters.notes_examined);
+        let most_notes = self.setup.settings.limits.window_objects as u64 + SEARCH_NOTES;
+        assert!(notes <= most_notes, "node {id} examines {notes} notes in one poll");
         let objects = counters.objects_handled;
         self.longest_poll =
             self.longest_poll.max(objects - std::mem::replace(&mut process.objects_handled, objects));

@@ -6,6 +6,7 @@ mod by_origin;
 mod bygone_views;
 mod credit;
 mod damage;
+mod feed;
 mod full_disks;
 #[allow(clippy::module_inception, reason = "the log itself, as apart from its recovery")]
 mod log;

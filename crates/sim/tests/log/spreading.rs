@@ -1,7 +1,7 @@
 //! Large data is spread over all members, while they serve and with no rewrite of the log.
 
 use super::{
-    add, await_members, await_recoding, await_view_after, cut_all_power, expect_filled, fill, grow,
+    add, await_members, await_recoding, await_view_after, cut_all_power, expect_filled, feed, fill, grow,
     hub_and_others, power_cycle, small_log, status,
 };
 use harbor_core::views::Command;
@@ -281,4 +281,24 @@ fn bug_3036_writes_return_soon_after_a_home_whose_shard_overfilled_another() {
     story.start(NodeId(2));
     story.run_for(ms(15_000));
     assert!(takes_a_write(&mut story) && story.view().shards.len() == 3, "{:?}", story.view().shards);
+}
+
+#[test]
+fn bug_3172_spread_homes_together_keep_as_many_changes_as_the_feed_is_told_to() {
+    let mut story = spread(feed::with_many_notes(Setup::new(5)));
+    let node = story.view().root;
+    feed::watch_all(
+        &mut story,
+        node,
+        harbor_core::feed::FeedPolicy { keep_bytes: 1 << 20, ..Default::default() },
+    );
+    harbor_known_bugs::expect_failure(3172, "the reader is refused", || {
+        for _ in 0..10 {
+            let before = feed::present(&mut story, node);
+            story.commit(node, txn().add("moves", 1));
+            story.run_for(ms(1500));
+            let asked = feed::ask(&mut story, node, "", Some(before));
+            assert_eq!(feed::page(&mut story, node, asked).0.len(), 1);
+        }
+    });
 }

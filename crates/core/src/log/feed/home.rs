@@ -2,33 +2,41 @@
 
 use crate::context::Context;
 use crate::log::replica::{Replica, Replicas};
+use crate::quota::Quota;
 use crate::types::messages::{Chunks, Scanning};
 use crate::types::recovery_point::before;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Value};
 
-/// Those that wait for their first epoch. Each hub limits how many it sends.
 #[derive(Default)]
-pub(in crate::log) struct ChunkFetches(Vec<(NodeId, Epoch)>);
+pub(in crate::log) struct ChunkFetches {
+    /// By hub and first epoch. Each hub limits how many it sends.
+    waiting: Vec<(NodeId, Epoch)>,
+    quota: Quota,
+}
 
 impl ChunkFetches {
     pub fn enqueue(&mut self, hub: NodeId, first: Epoch) {
-        self.0.push((hub, first));
+        self.waiting.push((hub, first));
     }
 
     pub fn tick(&mut self, cx: &mut Context, view: &View, replicas: &Replicas) {
-        if self.0.is_empty() {
+        if self.waiting.is_empty() {
             return;
         }
         let own = Vec::from_iter(own_shards(cx.me, view, replicas));
         let applied =
             own.iter().map(|shard| if shard.is_complete() { shard.through } else { Epoch(0) }).min();
         let Some(applied) = applied else { return };
-        for (hub, first) in self.0.extract_if(.., |&mut (_, first)| first <= applied) {
+        let mut ready = self.waiting.extract_if(.., |&mut (_, first)| first <= applied);
+        while self.quota.has_room_for_any(cx)
+            && let Some((hub, first)) = ready.next()
+        {
             let mut chunks = Chunks { first, through: applied, has_dropped: false, pieces: Vec::new() };
             for shard in &own {
                 add_pieces(&mut chunks, shard, super::stretch_bytes(cx) / view.shards.len());
             }
+            self.quota.spend(cx, chunks.pieces.len());
             cx.send_now(hub, Scanning::Chunks(Box::new(chunks)));
         }
     }

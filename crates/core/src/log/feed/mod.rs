@@ -10,6 +10,7 @@
 //! | [`retention`] | which chunks a home drops, and when |
 //! | [`home`] | a home's answers to the hubs |
 //! | [`readers`] | a hub's readers, and the stretches of the feed that it has fetched for them |
+//! | [`stretch`] | the search in one of those for a reader's notes |
 //!
 //! Invariant: a [chunk](super::chunks) is logged in the epoch of its records, as objects like any other. So it survives exactly if they do.
 //!
@@ -21,6 +22,7 @@
 pub(super) mod home;
 pub(super) mod readers;
 pub(super) mod retention;
+mod stretch;
 
 /// What all homes together send for one fetch beside its first epoch, and a hub for one question. A reader gets so much in a round
 /// trip, which on a crowded machine takes ticks.
