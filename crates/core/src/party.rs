@@ -99,7 +99,7 @@ impl Party {
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.as_member().map_or_else(|| !self.is_serving(), Node::is_cut_off)
+        either!(self, it => it.is_cut_off())
     }
 
     /// A guest lets no packets gather.

@@ -330,6 +330,11 @@ impl Guest {
     }
 
     /// Whether it can run transactions now, for all that it knows.
+    /// Whether its lease has run out. The loss of one hub is not that, since it finds another.
+    pub fn is_cut_off(&self) -> bool {
+        self.client.member.has_given_up()
+    }
+
     pub fn is_serving(&self) -> bool {
         let member = &self.client.member;
         member.is_serving() && !member.waits_in_vain(&self.client.cx) && self.watch.is_led

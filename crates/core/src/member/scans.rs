@@ -28,7 +28,8 @@ impl Asker {
         // Counted from the incarnation, so that an answer meant for an earlier one matches nothing.
         self.begun += 1;
         let id = ScanId((cx.incarnation.0 >> 1) + self.begun);
-        let question = Question { id, scan, max_objects, charge: Default::default(), user: None };
+        let question =
+            Question { id, scan: scan.bounded(), max_objects, charge: Default::default(), user: None };
         self.send(cx, Scanning::Ask(question.clone()));
         self.open.insert(id, (cx.now, question));
         id

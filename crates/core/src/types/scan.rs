@@ -1,5 +1,6 @@
 //! A scan, as its caller sees it.
 
+use super::client::MAX_OBJECT_BYTES;
 use super::feed::{FeedPage, FeedPosition, FeedTopic};
 use super::ids::{Epoch, ObjectId, Value};
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,19 @@ pub struct Summary {
     pub(crate) as_of: Epoch,
     /// How many writes of any kind the homes have seen.
     pub(crate) writes: u64,
+}
+
+impl Scan {
+    /// Cuts a prefix that is longer than any name. It matches no more than before, and then fits in a message.
+    pub(crate) fn bounded(mut self) -> Scan {
+        if let Scan::ByPrefix { prefix, .. }
+        | Scan::Changes { topic: FeedTopic::Names(prefix) | FeedTopic::Channels(prefix), .. } = &mut self
+            && prefix.len() > MAX_OBJECT_BYTES
+        {
+            *prefix = prefix[..=MAX_OBJECT_BYTES].into();
+        }
+        self
+    }
 }
 
 impl Summary {
