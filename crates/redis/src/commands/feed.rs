@@ -5,9 +5,14 @@ use crate::error::{Outcome, SYNTAX};
 use crate::keyspace::Database;
 use crate::resp::{Arg, Reply};
 use harbor::Harbor;
-use harbor::feed::Position;
+use harbor::feed::{Commits, Position};
+use tokio::sync::Semaphore;
 
 const USUAL_COUNT: usize = 1000;
+/// The JSON of a larger batch is made on a thread that serves no connection.
+const SMALL_BATCH_BYTES: usize = 16 << 10;
+/// Such batches have so many bytes together at most, in one process. One that has more goes alone.
+const LARGE_BATCHES_BYTES: usize = 4 << 20;
 
 /// It waits about a second for a commit, and takes no thread meanwhile.
 pub async fn changes(harbor: &Harbor, database: Database, args: &[Arg]) -> Outcome {
@@ -23,8 +28,25 @@ pub async fn changes(harbor: &Harbor, database: Database, args: &[Arg]) -> Outco
         b"$" => harbor.feed_position_async().await?,
         text => String::from_utf8_lossy(text).parse().map_err(|problem| format!("ERR {problem}"))?,
     };
-    let mut reader = harbor.changes(&args[1], after);
-    let commits =
-        reader.next_batch(count).await?.into_iter().map(|commit| Reply::Bulk(commit.to_json().into()));
-    Ok(Reply::Array(vec![Reply::bulk(reader.position().to_string()), Reply::Array(commits.collect())]))
+    static ROOM: Semaphore = Semaphore::const_new(LARGE_BATCHES_BYTES);
+    let mut room = None;
+    loop {
+        let mut reader = harbor.changes(&args[1], after);
+        let bytes = reader.await_batch(count).await?;
+        if bytes <= SMALL_BATCH_BYTES {
+            return reply(reader, count);
+        }
+        let needed = bytes.min(LARGE_BATCHES_BYTES) as u32;
+        if let Some(room) = room.or_else(|| ROOM.try_acquire_many(needed).ok()) {
+            return blocking::unblock(move || (reply(reader, count), room).0).await;
+        }
+        // Any number may wait, so none of them holds its commits.
+        drop(reader);
+        room = ROOM.acquire_many(needed).await.ok();
+    }
+}
+
+fn reply(mut reader: Commits, count: usize) -> Outcome {
+    let commits = reader.json_at_hand(count)?.into_iter().map(Reply::Bulk).collect();
+    Ok(Reply::Array(vec![Reply::bulk(reader.position().to_string()), Reply::Array(commits)]))
 }
