@@ -6,6 +6,7 @@ use harbor::feed::{Policy, Position};
 use harbor_admin::feed::{self, FeedOrder};
 use harbor_admin::words;
 use indicatif::{HumanBytes, HumanDuration};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A reader of a quiet prefix is told its position so often.
@@ -74,6 +75,8 @@ fn describe(policy @ Policy { prefixes, keep_ms, keep_bytes, .. }: &Policy) -> S
 pub fn print_changes(args: ChangesArgs) -> Result<()> {
     let cluster = super::open(&args.dir)?;
     let (client, prefix) = (cluster.client(), words::parse_key(&args.prefix));
+    let dir = Arc::new(args.dir);
+    let connect = move || Ok(super::open(&dir)?.client().clone());
     let mut after = args.after;
     if args.snapshot {
         after = Some(cluster.block_on(feed::snapshot(client, &prefix, show_part))?);
@@ -81,11 +84,11 @@ pub fn print_changes(args: ChangesArgs) -> Result<()> {
     let mut end = None;
     if args.catch_up {
         let note_end = |_: &[u8], now| Ok(end.replace(now).is_some());
-        feed::follow(client, &prefix, None, note_end)?;
+        feed::follow(connect.clone(), &prefix, None, note_end)?;
     }
     // The first line says where it begins.
     let mut told = after.map(|_| Instant::now());
-    feed::follow(client, &prefix, after, |lines, position| {
+    feed::follow(connect, &prefix, after, |lines, position| {
         let goes_on = end.is_none_or(|end| position < end);
         show_part(lines)?;
         if !lines.is_empty() && goes_on {

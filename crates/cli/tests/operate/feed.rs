@@ -1,7 +1,11 @@
 //! The feed of changes, as an operator and Redis clients meet it.
 
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, connect, eventually, expect, signal};
+use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::fs::{self, File};
+use std::process::Child;
+use std::time::{Duration, Instant};
 
 fn lines(output: &str) -> Vec<Value> {
     output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -127,11 +131,112 @@ fn bug_3068_an_expired_collection_is_deleted_though_one_of_its_kind_takes_its_pl
         cluster.redis::<()>(0, &write).unwrap();
         cluster.redis::<()>(0, &format!("PEXPIRE {key} 20")).unwrap();
         // Any look at the key would delete it.
-        std::thread::sleep(std::time::Duration::from_millis(25));
+        std::thread::sleep(Duration::from_millis(25));
         cluster.redis::<()>(0, &write).unwrap();
         let (commits, _) = catch_up(&cluster, &format!("--after {start}"));
         let changes = Vec::from_iter(commits.iter().flat_map(|commit| commit.as_array().unwrap()));
         let deleted = json!({"change": "deleted", "key": key, "had_expired": true});
         assert_eq!(changes[changes.len() - 2..], [&deleted, changes[0]]);
     }
+}
+
+/// The most memory that the first node has had, in MiB.
+fn peak_mib(cluster: &Cluster) -> usize {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.nodes()[0]["pid"])).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+}
+
+/// A node on which one commit after that position has made a set of so many members.
+fn with_large_commit(members: usize) -> (Cluster, String) {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run("feed --watch yard:");
+    for first in (0..members).step_by(20_000) {
+        let names = String::from_iter((first..first + 20_000).map(|number| format!(" {number:07}")));
+        cluster.redis::<()>(0, &format!("SADD seen{names}")).unwrap();
+    }
+    let (_, start) = catch_up(&cluster, "");
+    cluster.redis::<()>(0, "COPY seen yard:seen").unwrap();
+    (cluster, start)
+}
+
+#[test]
+fn bug_3101_a_snapshot_of_a_large_set_takes_little_of_its_node_s_memory() {
+    let (cluster, _) = with_large_commit(300_000);
+    let before = peak_mib(&cluster);
+    assert_eq!(
+        cluster.run("changes yard: --snapshot --catch-up").matches(r#""edit":"add""#).count(),
+        300_000
+    );
+    let grown = peak_mib(&cluster) - before;
+    assert!(grown < 64, "the node has grown by {grown} MiB");
+}
+
+#[test]
+fn bug_3102_other_connections_go_on_while_a_large_commit_is_read() {
+    let (cluster, start) = with_large_commit(300_000);
+    let (before, mut counter) = (peak_mib(&cluster), connect(&cluster.resp_address(0)).unwrap());
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    std::thread::scope(|scope| {
+        let read = || cluster.redis::<(String, Vec<String>)>(0, &format!("CHANGES yard: {start}")).unwrap().1;
+        let readers = [(); 4].map(|()| scope.spawn(read));
+        while !readers.iter().all(|reader| reader.is_finished()) {
+            let asked = Instant::now();
+            redis::cmd("PING").exec(&mut counter).unwrap();
+            longest = longest.max(asked.elapsed());
+        }
+        for reader in readers {
+            assert_eq!(reader.join().unwrap()[0].matches(r#""edit":"add""#).count(), 300_000);
+        }
+    });
+    let (all, grown) = (began.elapsed(), peak_mib(&cluster) - before);
+    assert!(longest < (all / 2).max(Duration::from_secs(1)), "a PING has waited {longest:?} of {all:?}");
+    assert!(grown < 256, "the node has grown by {grown} MiB");
+}
+
+/// `harbor changes`, with the file that it prints to.
+struct Reader(Child, String);
+
+impl Reader {
+    fn start(cluster: &Cluster, number: usize) -> Reader {
+        let file = cluster.scratch(&format!("changes-{number}"));
+        Reader(cluster.command("changes yard:").stdout(File::create(&file).unwrap()).spawn().unwrap(), file)
+    }
+
+    fn await_text(&self, text: &str) {
+        eventually(|| expect(fs::read_to_string(&self.1).unwrap().contains(text), || format!("no {text}")));
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[test]
+fn bug_4123_harbor_changes_soon_leaves_a_frozen_node() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run("feed --watch yard:");
+    // Each picks its node by chance.
+    let readers = Vec::from_iter((0..12).map(|number| Reader::start(&cluster, number)));
+    readers.iter().for_each(|reader| reader.await_text("position"));
+    let pid = cluster.nodes()[2]["pid"].as_u64().unwrap();
+    signal(pid, Signal::STOP);
+    eventually(|| cluster.redis::<()>(0, "SET yard:berth Aurora"));
+    let written = Instant::now();
+    readers.iter().for_each(|reader| reader.await_text("Aurora"));
+    signal(pid, Signal::CONT);
+    assert!(written.elapsed() < Duration::from_secs(20), "it has taken {:?}", written.elapsed());
+}
+
+#[test]
+fn bug_4124_harbor_changes_outlasts_all_the_members_that_it_knew() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run("feed --watch yard:");
+    let reader = Reader::start(&cluster, 0);
+    reader.await_text("position");
+    cluster.run("cluster replace --node 0 --old-copies-destroyed");
+    eventually(|| cluster.redis::<()>(1, "SET yard:berth Aurora"));
+    reader.await_text("Aurora");
 }

@@ -7,20 +7,24 @@ use super::access::{NoAuthority, OtherFormat};
 use super::backup::{await_serving_node, stream_from};
 use crate::feed::json::Lines;
 use crate::feed::{Gathered, Policy, Position, commits_in, policy};
-use crate::{Entry, Error, Harbor};
-use anyhow::{Context, Result};
+use crate::{Entry, Error, Harbor, NodeId};
+use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::select;
 use harbor_core::feed::{FeedPage, FeedTopic};
 use http_body_util::{BodyExt, Channel};
 use serde::{Deserialize, Serialize};
+use std::pin::pin;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
-/// How long the command waits for one answer, and for any node to answer.
-const TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the command waits for a node that serves: at its start, and later.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A page may take long. Meanwhile its node is asked so often whether it serves, and has as long to say so.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Each page takes a connection, so a reader that has caught up lets a few commits gather.
 const PAGE_INTERVAL: Duration = Duration::from_millis(20);
 const LARGE_PAGE_BYTES: usize = 256 << 10;
@@ -39,7 +43,7 @@ pub struct FeedOrder {
 
 /// Returns the policy, once it is in force.
 pub async fn order(client: &Client, order: &FeedOrder) -> Result<Policy> {
-    let node = await_serving_node(client, TIMEOUT / 3).await?;
+    let node = await_serving_node(client, FIRST_PATIENCE).await?;
     let answer = client.post(node, "/api/feed", serde_json::to_vec(order)?.into(), PATIENCE).await?;
     Ok(serde_json::from_slice(&answer)?)
 }
@@ -57,16 +61,16 @@ pub(super) fn take_order(harbor: &Harbor, order: &FeedOrder) -> crate::Result<Po
 
 /// Hands `sink` the commits after a position, or from now on, as lines. It is also told how far they go, even if there are
 /// none, and ends the reading by returning false. This blocks, and another thread fetches the next page meanwhile.
+///
+/// It may run for months, in which all members may be replaced. So it calls `connect` again whenever a node fails it.
 pub fn follow(
-    client: &Client,
+    connect: impl Fn() -> Result<Client> + Send + 'static,
     prefix: &[u8],
     after: Option<Position>,
     mut sink: impl FnMut(&[u8], Position) -> Result<bool>,
 ) -> Result<()> {
-    let (client, topic, (pages, fetched)) =
-        (client.clone(), FeedTopic::Names(prefix.into()), sync_channel(1));
-    let runtime = super::runtime()?;
-    let fetching = std::thread::spawn(move || runtime.block_on(fetch(&client, topic, after, pages)));
+    let (topic, (pages, fetched)) = (FeedTopic::Names(prefix.into()), sync_channel(1));
+    let fetching = std::thread::spawn(move || fetch(connect, topic, after, pages));
     let mut lines = Lines::default();
     for page in fetched {
         let (commits, end) = commits_in(postcard::from_bytes(&page)?, prefix)?;
@@ -87,17 +91,18 @@ pub fn follow(
 }
 
 /// Until nobody takes the pages, or one is a refusal.
-async fn fetch(
-    client: &Client,
+fn fetch(
+    connect: impl Fn() -> Result<Client>,
     topic: FeedTopic,
     mut after: Option<Position>,
     pages: SyncSender<Bytes>,
 ) -> Result<()> {
-    let (mut node, mut answered) = (await_serving_node(client, TIMEOUT / 3).await?, Instant::now());
+    let (runtime, mut client, mut answered) = (super::runtime()?, connect()?, Instant::now());
+    let mut node = Some(runtime.block_on(await_serving_node(&client, FIRST_PATIENCE))?);
     loop {
         let (request, asked) = (postcard::to_stdvec(&(&topic, after))?, Instant::now());
         let mut is_large = false;
-        match client.post(node, "/api/changes", request.into(), TIMEOUT).await {
+        match runtime.block_on(ask(&client, &mut node, request.into())) {
             Ok(answer) => {
                 let (next, page) = postcard::take_from_bytes::<Option<Position>>(&answer)?;
                 is_large = page.len() >= LARGE_PAGE_BYTES;
@@ -113,12 +118,28 @@ async fn fetch(
             {
                 return Err(error);
             }
-            Err(_) => node = await_serving_node(client, PATIENCE).await?,
+            Err(_) => (client, node) = (connect().unwrap_or(client), None),
         }
         if !is_large {
-            sleep(PAGE_INTERVAL.saturating_sub(asked.elapsed())).await;
+            std::thread::sleep(PAGE_INTERVAL.saturating_sub(asked.elapsed()));
         }
     }
+}
+
+/// Asks that node for a page, or else any, for as long as it serves.
+async fn ask(client: &Client, node: &mut Option<NodeId>, request: Bytes) -> Result<Bytes> {
+    let node = match *node {
+        Some(known) => known,
+        None => *node.insert(await_serving_node(client, PROBE_INTERVAL).await?),
+    };
+    let probing = async {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let serves: bool = client.get(node, "/api/serving", PROBE_INTERVAL).await?;
+            ensure!(serves, "node {node} does not serve");
+        }
+    };
+    select(pin!(client.post(node, "/api/changes", request, PATIENCE)), pin!(probing)).await.factor_first().0
 }
 
 /// The node's end of [`follow`]: where the page ends, and then the page as it is stored. It takes no thread while it waits.
@@ -142,7 +163,7 @@ pub async fn snapshot(
     prefix: &[u8],
     mut sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<Position> {
-    let node = await_serving_node(client, TIMEOUT / 3).await?;
+    let node = await_serving_node(client, FIRST_PATIENCE).await?;
     let mut body = client.open(node, "/api/snapshot", Bytes::copy_from_slice(prefix)).await?;
     let (mut received, mut gathered, mut lines) = (BytesMut::new(), Gathered::new(prefix), Lines::default());
     let broken =
