@@ -67,6 +67,7 @@ fn move_seats(tx: &mut Tx) -> Result<()> {
 fn serve_redis(file: &str) -> Result<()> {
     let harbor = Harbor::start(harbor::Config::load(file)?, harbor::NodeId(0))?;
     harbor.wait_until_serving(std::time::Duration::from_secs(120))?;
+    harbor.admin().watch("yard:")?;
     let listener = std::net::TcpListener::bind("127.0.0.1:0").expect("a port is free");
     let server = harbor_redis::serve_on(&harbor, listener).expect("it serves");
     println!("{}", server.address());

@@ -12,8 +12,25 @@ from pathlib import Path
 import pytest
 from conftest import Spawn
 from local_cluster import guest_url
+from test_json import Ask, parties
 
-from harbor import EncodingError, FeedGap, Harbor, Map, NotWatched, Object, Queue, TimedOut, Tx, UsageError
+from harbor import (
+    EncodingError,
+    FeedGap,
+    Harbor,
+    Map,
+    NotWatched,
+    Object,
+    Queue,
+    StreamId,
+    TimedOut,
+    Tx,
+    UsageError,
+)
+
+__all__ = ["parties"]
+
+MIRROR = Path(__file__).parents[1] / "examples" / "sqlite_mirror.py"
 
 
 @dataclass
@@ -84,7 +101,6 @@ def test_the_sqlite_copy_goes_on_after_it_and_a_node_are_killed(
     node, file = cluster[2], tmp_path / "yard.db"
     node.watch("yard:")
     jobs, stacks = Queue("yard:jobs", int), Map("yard:stacks", int, str)
-    program = Path(__file__).parents[1] / "examples" / "sqlite_mirror.py"
 
     def move(tx: Tx) -> int:
         number: int = tx.get("yard:moves", 0) + 1
@@ -109,7 +125,7 @@ def test_the_sqlite_copy_goes_on_after_it_and_a_node_are_killed(
 
     for life in range(3):
         started = max(node.atomically(move) for _ in range(150))
-        mirror = spawn(sys.executable, program, guest_url(tmp_path / "cluster.toml"), "yard:", file)
+        mirror = spawn(sys.executable, MIRROR, guest_url(tmp_path / "cluster.toml"), "yard:", file)
         while copied_moves() <= started:
             assert mirror.poll() is None
             last = node.atomically(move)
@@ -119,3 +135,43 @@ def test_the_sqlite_copy_goes_on_after_it_and_a_node_are_killed(
             time.sleep(0.01)
         mirror.kill()
         mirror.wait()
+
+
+def test_bug_3066_the_sqlite_copy_trims_a_stream_by_its_ids(
+    parties: tuple[Harbor, Ask], spawn: Spawn, tmp_path: Path
+) -> None:
+    (guest, ask), file = parties, tmp_path / "yard.db"
+    mirror = spawn(sys.executable, MIRROR, guest_url(tmp_path / "cluster.toml"), "yard:", file)
+
+    def await_entries(ids: list[str]) -> list[str]:
+        while True:
+            assert mirror.poll() is None
+            with suppress(sqlite3.OperationalError), closing(sqlite3.connect(file)) as db:
+                copied = [json.loads(name) for (name,) in db.execute("SELECT name FROM entries")]
+                if len(copied) == len(ids):
+                    return sorted(copied, key=StreamId.parse)
+            time.sleep(0.01)
+
+    ids = ["9-2", "9-10", "10-0", "10-9", "10-10", f"{2**64 - 2}-0", f"{2**64 - 1}-0"]
+    guest.atomically(lambda tx: tx.set("yard:codes", {b"a": 1}))
+    for id in ids:
+        ask("XADD", "yard:moves", id, "box", "MSKU1")
+    while ids:
+        assert await_entries(ids) == ids
+        del ids[0]
+        ask("XTRIM", "yard:moves", "MAXLEN", str(len(ids)))
+
+
+def test_bug_3173_a_redis_client_s_entry_is_read_by_the_type(parties: tuple[Harbor, Ask]) -> None:
+    guest, ask = parties
+    typed, plain = guest.changes("yard:", Container), guest.changes("yard:")
+    ask("XADD", "yard:moves", "*", "block", "007", "tons", "2.5")
+    (stored,) = guest.snapshot_of("yard:", Container)
+    for change in stored, typed.next(60).changes[0]:
+        assert change.edits[0].value == Container("007", 2.5)
+    assert plain.next(60).changes[0].edits[0].value == {"block": "007", "tons": "2.5"}
+
+    ask("XADD", "yard:moves", "*", "block", "A", "block", "B")
+    assert plain.next(60).changes[0].edits[0].value == [["block", "A"], ["block", "B"]]
+    with pytest.raises(EncodingError):
+        _ = typed.next(60).changes[0].edits[0].value

@@ -1,11 +1,10 @@
 //! The typed stream, and its groups.
 
-use super::fields;
 use super::handle::{CollectionHandle, typed_collection};
 use super::item::{Element, Item};
 use crate::body::Tx;
 use crate::encoding::envelope::Kind;
-use crate::encoding::typed::{Upgrades, to_cbor};
+use crate::encoding::typed::Upgrades;
 use crate::error::Result;
 use crate::tree::stream::{Claim, Consumer, Delivery, Group, Keep, NewId, RawEntry, RawStream, StreamId};
 use crate::tree::{Direction, Touch};
@@ -198,11 +197,9 @@ impl<T: Element> Stream<T> {
         let mut decode = |stored: &[u8]| {
             let (kind, bytes) = Item::parse(stored).ok_or("it has no kind")?;
             T::from_item(kind, bytes, &self.upgrades).or_else(|problem| {
-                // A Redis client has only strings.
                 let of = value_type.get_or_insert_with(T::value_type);
-                let meant =
-                    fields::meant(&Item { kind, bytes: bytes.into() }.to_value(), of).ok_or(problem)??;
-                T::from_item(Kind::Typed, &to_cbor(&meant)?, &self.upgrades)
+                let meant = Item { kind, bytes: bytes.into() }.meant(of).ok_or(problem)??;
+                T::from_item(Kind::Typed, &meant, &self.upgrades)
             })
         };
         let unfit = |id, problem: String| self.handle.error(format!("the entry {id}: {problem}"));

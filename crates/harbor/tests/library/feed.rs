@@ -5,7 +5,8 @@ use super::{Cluster, TIMEOUT, add, alone, eventually, one_node, read};
 use harbor::backup::RestoreMode;
 use harbor::collections::{AnyKey, Item};
 use harbor::feed::{Change, Commit, Commits, Edit, End, Position};
-use harbor::{Error, Harbor, Index, Map, Object, Procedure, Queue, Result, Table};
+use harbor::internal::Fault;
+use harbor::{Error, Failure, Harbor, Index, Map, Object, Procedure, Queue, Result, Table};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -361,4 +362,57 @@ fn many_readers_are_served_and_end_with_their_node() {
     readers.iter_mut().for_each(|reader| assert_eq!(keys(&next(reader)), ["berth"]));
     node.halt();
     assert!(readers.iter_mut().all(|reader| reader.next().unwrap().is_err() && reader.next().is_none()));
+}
+
+#[test]
+fn bug_3173_an_entry_of_strings_is_read_by_the_reader_s_type() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Move {
+        container: String,
+        tier: u8,
+    }
+    let entry = |tier| {
+        let stored = harbor::collections::fields::to_stored(&["container", "007", "tier", tier]);
+        Item::parse(&stored).map(|(kind, bytes)| Item { kind, bytes: bytes.into() }).unwrap()
+    };
+    assert_eq!(entry("3").decode::<Move>().unwrap(), Move { container: "007".into(), tier: 3 });
+    entry("high").decode::<Move>().unwrap_err();
+}
+
+#[test]
+fn bug_3114_a_guest_s_prefix_may_be_longer_than_any_key() {
+    alone(|| {
+        let cluster = Cluster::start(1, with_guest_ports);
+        let (guest, prefix) = (Harbor::connect(&url(&cluster.config)).unwrap(), vec![b'a'; 60 << 20]);
+        cluster.nodes[0].admin().watch("a").unwrap();
+        let mut commits = guest.changes(&prefix, guest.feed_position().unwrap());
+        guest.atomically(|tx| tx.set_raw("a".repeat(1000), "long")).unwrap();
+        assert_eq!(guest.scan_by_prefix(&prefix, 0, 1000).unwrap().entries, []);
+        assert_eq!(pollster::block_on(commits.next_batch(1)).unwrap(), []);
+    });
+}
+
+#[test]
+fn bug_3162_a_guest_s_reader_outlasts_a_hub_that_is_cut_off_and_fails_only_with_the_cluster() {
+    alone(|| {
+        let cluster = Cluster::start(3, |config, dir| {
+            with_guest_ports(config, dir);
+            config.test_cluster = true;
+        });
+        let guest = Harbor::connect(&url(&cluster.config)).unwrap();
+        scopeguard::defer!(cluster.nodes.iter().chain([&guest]).for_each(Harbor::halt));
+        cluster.nodes[0].admin().watch("berth:").unwrap();
+        let mut commits = guest.changes("berth:", guest.feed_position().unwrap());
+        let isolate =
+            |node: &Harbor| node.internal().inject(Fault::Isolate { nodes: vec![node.id()] }).unwrap();
+        let hub = cluster.nodes[0].internal().view().unwrap().cells[0].hub;
+        let other = cluster.nodes.iter().find(|node| node.id() != hub).unwrap();
+        isolate(&cluster.nodes[usize::from(hub.0)]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| eventually(|| other.atomically(|tx| tx.set_raw("berth:1", "Aurora")).is_ok()));
+            assert_eq!(keys(&next(&mut commits)), ["berth:1"]);
+        });
+        isolate(other);
+        assert!(matches!(commits.next_within(TIMEOUT), Some(Err(Error::Failed(Failure::Unavailable)))));
+    });
 }

@@ -82,7 +82,8 @@ impl HeldParts {
         if let Some(id) = id.filter(|_| old.and_then(|old| id_of(kind, old)) == id) {
             let side = |side| match Shape::of(kind) {
                 Shape::Plain => leaves(self.with_entries(kind, id).filter(|[old, new]| old != new), side),
-                _ => self.walk(kind, id, side),
+                // A leaf that was only read divides a queue as an unread one does.
+                _ => self.walk(kind, id, side, |[old, new]| kind != Kind::List || old != new),
             };
             return Some(Diff { kind, sides: [side(OLD)?, side(NEW)?], streams, starts_afresh: false });
         }
@@ -94,7 +95,10 @@ impl HeldParts {
     fn diff_streams(&self, old: Option<&Bytes>, new: &Bytes) -> Option<Diff> {
         let (kind, id) = (Kind::Stream, |root| id_of(Kind::Stream, root));
         let side = |root, side| {
-            StreamDiff::side(root, id(root).map_or(Some(Vec::new()), |id| self.walk(kind, id, side))?)
+            StreamDiff::side(
+                root,
+                id(root).map_or(Some(Vec::new()), |id| self.walk(kind, id, side, |_| true))?,
+            )
         };
         let is_same = id(new).is_some() && old.and_then(|old| id(old)) == id(new);
         let is_known = |it: &StreamDiff| is_same || it.is_whole();
@@ -117,15 +121,21 @@ impl HeldParts {
             return Some(vec![Piece::Leaf(Node::parse(root.clone()).ok()?)]);
         };
         if Shape::of(kind) != Shape::Plain {
-            return self.walk(kind, id, side).filter(|pieces| unread(pieces).next().is_none());
+            return self.walk(kind, id, side, |_| true).filter(|pieces| unread(pieces).next().is_none());
         }
         // Whoever makes or deletes the top of such a tree has made or deleted each of its leaves.
         let top = self.0.get(&PartId::top(id))?;
         (top[side].is_some() && top[1 - side].is_none()).then(|| leaves(self.with_entries(kind, id), side))?
     }
 
-    /// For a tree that keeps counts, whose writers hold the whole path to each leaf.
-    fn walk(&self, kind: Kind, id: u64, side: usize) -> Option<Vec<Piece>> {
+    /// For a tree that keeps counts, whose writers hold the whole path to each leaf. A leaf that it does not look into is unread.
+    fn walk(
+        &self,
+        kind: Kind,
+        id: u64,
+        side: usize,
+        looks_into: impl Fn(&[Option<Bytes>; 2]) -> bool,
+    ) -> Option<Vec<Piece>> {
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
         let mut to_do = Vec::from_iter(tops.iter().map(|&number| Unread { number, count: None }));
         let (mut pieces, mut visits) = (Vec::new(), 0..self.0.len());
@@ -138,7 +148,10 @@ impl HeldParts {
             visits.next()?;
             let node = Node::parse(sides[side].clone()?).ok()?;
             if node.is_leaf() {
-                pieces.push(Piece::Leaf(node));
+                pieces.push(match looks_into(sides) {
+                    true => Piece::Leaf(node),
+                    false => Piece::Unread(Unread { count: Some(node.iter().count()), ..next }),
+                });
                 continue;
             }
             let first = to_do.len();

@@ -151,6 +151,18 @@ fn a_push_with_a_pop_is_told_as_just_those_however_long_the_queue() {
 }
 
 #[test]
+fn bug_3171_distant_removals_from_a_queue_that_was_read_whole_are_told_as_just_those() {
+    let (mut world, item) = (Mirrored::default(), |number: u32| number.to_be_bytes().repeat(10));
+    world
+        .on_queue(|queue, parts| queue.push(parts, End::Back, &Vec::from_iter((0..9000).map(item))).unwrap());
+    world.on_queue(|queue, parts| {
+        queue.range(parts, 0..9000).unwrap();
+        [8998, 4000, 1].into_iter().for_each(|at| queue.splice(parts, at..at + 1, None).unwrap());
+    });
+    assert_eq!(world.told, (3, 0));
+}
+
+#[test]
 fn a_map_s_and_a_sorted_set_s_edits_make_the_new_one_of_the_old() {
     for (seed, kind) in (0..8).zip([Kind::Map, Kind::SortedSet].into_iter().cycle()) {
         let (mut rng, mut world) = (Rng::with_seed(seed), Mirrored::default());
