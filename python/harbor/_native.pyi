@@ -5,6 +5,7 @@ from typing import Any, Literal, final
 __all__ = [
     "AMBIGUOUS",
     "Answers",
+    "EntryType",
     "Inbox",
     "LOAD_BATCH",
     "Listed",

@@ -10,9 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from conftest import Spawn
+from conftest import Ask, Spawn
 from local_cluster import guest_url
-from test_json import Ask, parties
 
 from harbor import (
     EncodingError,
@@ -27,8 +26,6 @@ from harbor import (
     Tx,
     UsageError,
 )
-
-__all__ = ["parties"]
 
 MIRROR = Path(__file__).parents[1] / "examples" / "sqlite_mirror.py"
 
