@@ -38,6 +38,7 @@ Recovery needs only a shard's tail, to log it again. So the rest can wait, and [
 - Its home hands out nothing of it, leaves it out of snapshots, and lets scans wait. New updates wait beside it. It has no standby.
 - It makes no checkpoint, which holds the log's start where the rebuild needs it.
 - Hubs keep requests that want it out of the directory. There each would hold its other objects, and within a fifth of a second most others would be waiting too.
+- A member whose transactions all wait for it [sends empty records](bugs/4114-long-rebuild-makes-all-unready.md), which show that the other shards commit.
 
 A cold start, or a change of membership, still loads everything first, since there is nothing else to serve.
 

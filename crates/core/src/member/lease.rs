@@ -22,6 +22,13 @@ pub(super) struct Lease {
     views: (u32, ViewId),
 }
 
+pub(super) enum Test {
+    /// There has been no sign, so the link to the hub is in question too.
+    Whole,
+    /// Other signs keep coming, as in a rebuild. Only a record can show that the cluster commits meanwhile.
+    Record,
+}
+
 impl Lease {
     /// The cluster has made something durable, or nobody is waiting for it.
     pub fn note_progress(&mut self) {
@@ -39,6 +46,11 @@ impl Lease {
         if self.views.0 <= FRUITLESS_VIEWS {
             (self.stalled, self.has_run_out) = (Duration::ZERO, false);
         }
+    }
+
+    /// It may make no record, and so no test, until a rebuild that goes on has ended. Its wait says nothing of the cluster.
+    pub fn note_rebuild(&mut self) {
+        self.fruitless = Duration::ZERO;
     }
 
     /// Commits wait for large values that are still moving. Early in a stall that proves little: a node that
@@ -63,13 +75,15 @@ impl Lease {
         self.stalled * TESTS >= limit * 2
     }
 
-    /// Returns whether it is time to test the cluster.
-    pub fn wait(&mut self, elapsed: Duration, limit: Duration) -> bool {
-        let tests = |stalled: Duration| (stalled * TESTS).div_duration_f64(limit) as u64;
-        let before = tests(self.stalled);
+    /// Returns the test of the cluster that is due, if any.
+    pub fn wait(&mut self, elapsed: Duration, limit: Duration) -> Option<Test> {
+        let tests = |waited: Duration| (waited * TESTS).div_duration_f64(limit) as u64;
+        let is_due = |waited| tests(waited + elapsed) > tests(waited);
+        let test =
+            is_due(self.stalled).then_some(Test::Whole).or(is_due(self.fruitless).then_some(Test::Record));
         self.stalled += elapsed;
         self.fruitless += elapsed;
         self.has_run_out |= self.stalled >= limit;
-        tests(self.stalled) > before
+        test
     }
 }

@@ -1,5 +1,7 @@
 //! How long a member waits: for a deadline, for a body, and for a cluster that shows no sign of working.
 
+use super::lease::Test;
+use super::session::SessionStage;
 use super::{LocalMember, NodeHealth};
 use crate::context::Context;
 use crate::types::client::Failure;
@@ -14,6 +16,9 @@ impl LocalMember {
     /// The view's recovery, or a load of the log before it, goes on. With much data either may outlast `give_up_after`.
     pub fn hear_of_recovery(&mut self, cx: &Context) {
         self.lease.note_recovery(cx.outbox.view());
+        if self.session.stage() == SessionStage::Settling {
+            self.lease.note_rebuild();
+        }
     }
 
     /// `peer` says that its links carry large values, or that its slow disk keeps writing. Either may outlast `give_up_after`.
@@ -76,10 +81,13 @@ impl LocalMember {
         // A node catches up while the cluster commits, unless its own disk hangs.
         let may_answer = node.has_caught_up || !node.disk_hangs;
         if !cx.planted(Bug::NeverGiveUp)
-            && self.lease.wait(elapsed, cx.settings.timing.give_up_after)
+            && let Some(test) = self.lease.wait(elapsed, cx.settings.timing.give_up_after)
             && may_answer
         {
-            self.test_cluster(cx, node.is_led);
+            match test {
+                Test::Whole => self.test_cluster(cx, node.is_led),
+                Test::Record => self.session.test_cluster(cx),
+            }
         }
         if self.lease.has_run_out() {
             self.give_up(cx);
