@@ -8,6 +8,6 @@
 
 **Cause.** Not found. Hubs gave up waiting for a clean end 308 times in 497, and five views were for a slow holder. [3200](3200-backlog-loses-its-deadlines.md) and [530](530-hottest-objects-keep-their-backlog.md) may each be a part of it.
 
-**Proposed fix,** not tried. Mend those two, and repeat the run beside a control, with its logs kept.
+**Proposed fix,** not tried. Repeat the run now that the first is fixed, beside a control and with its logs kept.
 
 **Test.** None. It needs twelve machines and busy hosts, and we know no cause that a smaller test could aim at.
