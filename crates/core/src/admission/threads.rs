@@ -20,6 +20,9 @@ use std::collections::BTreeSet;
 
 /// An object's share is one permit in so many.
 const SHARE_PART: usize = 3;
+/// Bodies that may not give up their threads take permits out of turn, and may come to have them all for good. So the others
+/// always have one permit in so many.
+const QUEUED_PART: usize = 8;
 /// Of one transaction's objects.
 const MOST_COUNTED: usize = 16;
 
@@ -28,6 +31,8 @@ pub(crate) struct Threads {
     /// All that have a permit, or wait for one.
     claims: Map<TxnId, Claimant>,
     permits: BTreeSet<TxnId>,
+    /// Those of them that were taken though none was free, or others waited.
+    out_of_turn: BTreeSet<TxnId>,
     /// It counts those that have a permit, or wait only for that.
     shares: Shares<()>,
     for_permit: DeadlineQueue<()>,
@@ -90,8 +95,9 @@ impl Threads {
 
     /// Its body has paused for the objects that it has `found`. Returns why its run should give its thread up, if it should.
     pub fn discover(&mut self, cx: &Context, id: TxnId, found: &[Want]) -> Option<ThreadShortage> {
-        let had_permit = self.claims.contains_key(&id);
         let has_room = self.has_room(cx) && self.for_permit.is_empty();
+        let is_out_of_turn = !has_room && !self.claims.contains_key(&id);
+        self.out_of_turn.extend(is_out_of_turn.then_some(id));
         self.take(id);
         let claim = self.claims.get_mut(&id).expect("it has just taken one");
         let found = &found[..found.len().min(MOST_COUNTED - claim.wants.len())];
@@ -101,7 +107,7 @@ impl Threads {
         if meets_backlog && (self.shares.has_waiters() || self.is_slow(cx)) {
             return Some(ThreadShortage::OfShare);
         }
-        (!had_permit && !has_room).then_some(ThreadShortage::OfPermits)
+        is_out_of_turn.then_some(ThreadShortage::OfPermits)
     }
 
     /// The holders of permits that might be beyond an object's share, if the queue is slow. Youngest first.
@@ -127,7 +133,7 @@ impl Threads {
             self.shares.count(&claim.wants, claim.pass);
             claim.stage = PermitStage::ForPermit(bounds, self.for_permit.push(id, bounds, ()));
         }
-        let (id, ..) = self.has_room(cx).then(|| self.for_permit.pop(cx.now))??;
+        let (id, ..) = self.has_room_for_queue(cx).then(|| self.for_permit.pop(cx.now))??;
         self.claims.get_mut(&id).expect("it waits").stage = PermitStage::Permitted;
         self.permits.insert(id);
         Some(id)
@@ -137,7 +143,7 @@ impl Threads {
     #[inline]
     pub fn is_idle(&self, cx: &Context) -> bool {
         self.claims.is_empty()
-            || !self.shares.may_have_room() && (self.for_permit.is_empty() || !self.has_room(cx))
+            || !self.shares.may_have_room() && (self.for_permit.is_empty() || !self.has_room_for_queue(cx))
     }
 
     /// Gives up its permit, or its place in the queue.
@@ -154,7 +160,10 @@ impl Threads {
         match stage {
             PermitStage::ForShare(want, bounds, number) => return self.shares.remove(want, bounds, number),
             PermitStage::ForPermit(bounds, number) => _ = self.for_permit.remove(bounds, number),
-            PermitStage::Permitted => _ = self.permits.remove(&id),
+            PermitStage::Permitted => {
+                self.permits.remove(&id);
+                self.out_of_turn.remove(&id);
+            }
         }
         self.shares.discount(&wants, pass);
     }
@@ -162,6 +171,11 @@ impl Threads {
     /// Each with whether it has its permit.
     pub fn claimants(&self) -> impl Iterator<Item = (TxnId, bool)> {
         self.claims.iter().map(|(&id, claim)| (id, matches!(claim.stage, PermitStage::Permitted)))
+    }
+
+    fn has_room_for_queue(&self, cx: &Context) -> bool {
+        let in_turn = self.permits.len() - self.out_of_turn.len();
+        self.has_room(cx) || in_turn < cx.settings.limits.paused_bodies.div_ceil(QUEUED_PART)
     }
 
     fn has_room(&self, cx: &Context) -> bool {
