@@ -1,7 +1,7 @@
 //! Requests whose transactions have ended while they were out.
 //!
-//! They are older than the live ones, and clients with short deadlines leave thousands. So they are taken out of the
-//! admission queue, and out of the schedulers. Any other has its turn, and hands that back.
+//! They are older than the live ones, and clients with short deadlines leave thousands. So they are taken out of
+//! wherever they wait to be let in, and out of the schedulers. Any other has its turn, and hands that back.
 
 use super::Hub;
 use crate::admission::Waiting;
@@ -31,7 +31,7 @@ impl AbandonedRequests {
     }
 
     pub fn needs_watching(&self) -> bool {
-        !self.charges.is_empty()
+        !self.txns.is_empty() || !self.charges.is_empty()
     }
 
     /// A restarted member numbers its transactions afresh.
@@ -53,11 +53,21 @@ impl Hub {
         let txns = std::mem::take(&mut self.abandoned.txns);
         let is_abandoned =
             |member_index, request: &TurnRequest| txns.contains(&(member_index, request.ask.txn));
-        let removed = [self.admission_queue.remove_all(is_abandoned), self.resting.remove_all(is_abandoned)];
-        for Waiting { member_index, request, .. } in removed.into_iter().flatten() {
+        for Waiting { member_index, request, .. } in self.remove_waiting(is_abandoned) {
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
         self.withdraw_from_directory(cx, is_abandoned);
+    }
+
+    /// Takes out those that have yet to be let in, wherever they wait.
+    pub(super) fn remove_waiting(
+        &mut self,
+        is_unwanted: impl Fn(MemberIndex, &TurnRequest) -> bool + Copy,
+    ) -> Vec<Waiting> {
+        let mut removed = self.admission_queue.remove_all(is_unwanted);
+        removed.extend(self.resting.remove_all(is_unwanted));
+        removed.extend(self.awaiting_rebuild.remove_all(is_unwanted));
+        removed
     }
 
     pub(super) fn withdraw_from_directory(

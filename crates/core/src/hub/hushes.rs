@@ -1,7 +1,7 @@
 //! Passing a [hush](crate::Client::hush) on to every member.
 //!
 //! Invariant: all guests that may only read have one [ration](Ration) between them, of a ninth of the time. The view's first hub
-//! keeps it, since a listing needs all members to be hushed at once.
+//! keeps it, since a listing needs all members to be hushed at once. Any other hush ends with its asker's session.
 
 use super::Hub;
 use crate::context::Context;
@@ -49,6 +49,26 @@ impl Ration {
     }
 }
 
+/// Until when this hub's members have asked for hushes that are not rationed.
+#[derive(Default)]
+pub(super) struct Askers(Vec<(MemberIndex, Hushing, Time)>);
+
+impl Askers {
+    fn note(&mut self, cx: &Context, asker: MemberIndex, what: Hushing, millis: u32) {
+        self.0.retain(|&(of, kind, until)| until > cx.now && (of, kind) != (asker, what));
+        self.0.extend((millis > 0).then(|| (asker, what, end_of_hush(cx, millis))));
+    }
+
+    fn take_all_of(&mut self, now: Time, asker: MemberIndex) -> Vec<Hushing> {
+        let own = self.0.extract_if(.., |(of, ..)| *of == asker);
+        own.filter(|&(.., until)| until > now).map(|(_, what, _)| what).collect()
+    }
+}
+
+fn end_of_hush(cx: &Context, millis: u32) -> Time {
+    cx.now + Duration::from_millis(millis.into()).min(cx.settings.timing.longest_hush())
+}
+
 impl Hub {
     pub(super) fn take_hush(
         &mut self,
@@ -62,13 +82,19 @@ impl Hub {
             let keeper = self.view.hubs().next().filter(|_| what != Hushing::SlowBodies);
             keeper.into_iter().for_each(|hub| cx.send_now(hub, ToHub::RationHush { asker, millis }));
         } else if what != Hushing::Writes || millis == 0 || self.sessions.wants_token(member_index) {
+            self.hush_askers.note(cx, member_index, what, millis);
             self.tell_hubs(cx, what, Some(asker), millis);
         }
     }
 
+    pub(super) fn end_hushes_of(&mut self, cx: &mut Context, member_index: MemberIndex) {
+        for what in self.hush_askers.take_all_of(cx.now, member_index) {
+            self.tell_hubs(cx, what, Some(self.sessions.id(member_index)), 0);
+        }
+    }
+
     pub(super) fn ration_hush(&mut self, cx: &mut Context, asker: NodeId, millis: u32) {
-        let until = cx.now + Duration::from_millis(millis.into()).min(cx.settings.timing.longest_hush());
-        let granted = self.hush_ration.ask(cx, asker, until) - cx.now;
+        let granted = self.hush_ration.ask(cx, asker, end_of_hush(cx, millis)) - cx.now;
         self.tell_hubs(cx, Hushing::Turns, None, granted.as_millis() as u32);
     }
 

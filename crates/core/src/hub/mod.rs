@@ -20,7 +20,7 @@
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
 //! | [`credit`] | how much it may accept before it next hears of the room on disks and in memory |
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
-//! | [`hushes`] | the ration of hushes for guests that may only read |
+//! | [`hushes`] | who has asked for a hush, and the ration of those for guests that may only read |
 //! | [`requests`] | (no state) how a turn begins |
 //! | [`extensions`] | (no state) a turn that waits for more objects |
 //! | [`expiry`] | (no state) deleting what has ended, for a guest that may only read |
@@ -117,6 +117,7 @@ pub(crate) struct Hub {
     postponed: Postponed,
     procedures: Procedures,
     hush_ration: hushes::Ration,
+    hush_askers: hushes::Askers,
     awaiting_rebuild: AwaitingRebuild,
     fetch_queue: FetchQueue,
     eviction: Eviction,
@@ -154,6 +155,7 @@ impl Hub {
             first_epoch,
             postponed: Postponed::default(),
             hush_ration: Default::default(),
+            hush_askers: Default::default(),
             procedures: Procedures::new(view),
             awaiting_rebuild: AwaitingRebuild::new(view.clone()),
             fetch_queue: FetchQueue::new(view.clone()),
@@ -457,10 +459,8 @@ impl Hub {
     /// Ends a member's session: its later records are refused, and its turns run empty.
     fn fence(&mut self, cx: &mut Context, member_index: MemberIndex) {
         let Some(debts) = self.sessions.detach(cx, member_index) else { return };
-        self.admission_queue.remove_all(|of, _| of == member_index);
-        self.resting.remove_all(|of, _| of == member_index);
+        self.remove_waiting(|of, _| of == member_index);
         self.abandoned.drop_all_of(member_index);
-        self.awaiting_rebuild.drop_all_of(member_index);
         self.postponed.drop_all_of(member_index);
         self.procedures.forget_session(member_index);
         self.snapshots.drop_all_of(member_index);
@@ -472,6 +472,7 @@ impl Hub {
         for object in debts.recalls.into_keys() {
             self.table.mark_ready(object);
         }
+        self.end_hushes_of(cx, member_index);
         for token_id in debts.tokens.into_values() {
             cx.reached(Rare::FencedMemberTokenReleased);
             self.parent.send_up(cx, Up::ReleaseToken(token_id));

@@ -41,7 +41,8 @@ impl AwaitingRebuild {
         free
     }
 
-    pub fn drop_all_of(&mut self, member_index: MemberIndex) {
-        self.requests.retain(|waiting| waiting.member_index != member_index);
+    /// Takes out the requests that are `unwanted`. It looks at each.
+    pub fn remove_all(&mut self, unwanted: impl Fn(MemberIndex, &TurnRequest) -> bool) -> Vec<Waiting> {
+        self.requests.extract_if(.., |waiting| unwanted(waiting.member_index, &waiting.request)).collect()
     }
 }

@@ -10,6 +10,9 @@ use crate::types::{MemberIndex, Rare};
 impl Hub {
     pub(super) fn take_request(&mut self, cx: &mut Context, mut waiting: Waiting) {
         self.admission_queue.review_urgency(cx, &mut waiting);
+        if waiting.request.reserved && self.awaiting_rebuild.must_wait(&waiting.request) {
+            waiting.give_up_urgency();
+        }
         let is_urgent = waiting.is_urgent();
         if self.must_rest(cx, &waiting) {
             cx.reached(Rare::ReadOnlyGuestRests);

@@ -51,6 +51,8 @@ impl LocalMember {
         self.stalls.enter(cx, posting.ways, self.hub, former);
         (self.extensions, self.has_lone_hub) = (Extensions::new(), posting.has_lone_hub);
         self.session.leave_view();
+        // A question may come before the next poll, and a guest must send nothing behind its knock.
+        self.scans.follow(cx, None);
         self.lose_session(cx);
     }
 
@@ -92,6 +94,7 @@ impl LocalMember {
         (self.cached, self.tick_by, self.is_overdrawn) = (Cache::default(), Time(0), false);
         self.asking.release_all();
         self.drop_standstill();
+        self.hushes.forget_standstills(cx.now);
         self.grants.clear();
         self.stray_handoffs.clear();
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));

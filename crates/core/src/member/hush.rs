@@ -55,6 +55,12 @@ impl Hushes {
         }
     }
 
+    /// The end of a standstill is told only within a session, and the next session begins with word of any that goes on.
+    pub fn forget_standstills(&mut self, now: Time) {
+        self.kinds[Hushing::Writes as usize].heard.clear();
+        self.last_standstill.1 = self.last_standstill.1.min(now);
+    }
+
     pub fn hold_nobody(&self) -> bool {
         self.kinds.iter().all(|kind| kind.held.is_empty())
     }

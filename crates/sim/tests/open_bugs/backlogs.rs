@@ -1,7 +1,6 @@
 //! Under a load that lasts, everybody gets on.
 
 use super::ask_for_view;
-use harbor_known_bugs::expect_failure;
 use harbor_sim::{Outcome, Setup, Story, ms, txn};
 
 /// A body that has confirmed keeps its thread, whether or not there is a permit for it.
@@ -24,7 +23,7 @@ fn bug_3130_an_undeclared_body_begins_while_others_keep_coming() {
         }
     }
     let outcome = story.outcome(plain.unwrap());
-    expect_failure(3130, "starves", || assert_eq!(outcome, Some(Outcome::Committed), "it starves"));
+    assert_eq!(outcome, Some(Outcome::Committed), "it starves");
 }
 
 /// A narrow window lets a small load be several times too much.
@@ -51,7 +50,5 @@ fn bug_3200_an_overloaded_cluster_goes_on_committing_after_a_change_of_view() {
     ask_for_view(&mut story);
     commits_in(&mut story, 1);
     let after = commits_in(&mut story, 2);
-    expect_failure(3200, "commits fall", || {
-        assert!(after > before / 2, "commits fall from {before} to {after}")
-    });
+    assert!(after > before / 2, "commits fall from {before} to {after}");
 }

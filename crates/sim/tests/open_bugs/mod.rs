@@ -1,4 +1,4 @@
-//! Promises about locks, sick links and backlogs that are not kept yet. Each test is expected to fail.
+//! Promises about locks, sick links and backlogs that were found broken. Where a bug is still open, its test is expected to fail.
 
 mod backlogs;
 mod older;

@@ -68,7 +68,7 @@ fn bug_4111_calls_that_have_missed_their_deadlines_give_their_places_back() {
     }
     assert!(!is_rebuilt(&story));
     let wait = time_of(&mut story, node, txn().add(&sound, 1));
-    expect_failure(4111, "sound shard waits", || expect_quick(wait));
+    expect_quick(wait);
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn bug_4113_a_body_with_reservations_holds_nothing_while_it_waits() {
     let wait = time_of(&mut story, other, txn().add(&busy, 1));
     assert!(story.expect_commit(wanderer).trace.retries > 0);
     story.expect(&busy, 3);
-    expect_failure(4113, "sound shard waits", || expect_quick(wait));
+    expect_quick(wait);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn bug_4114_nodes_whose_clients_wait_for_the_lost_shard_stay_ready() {
     let ([lost, ..], nodes) = (names(&story), survivors(&story));
     nodes.iter().for_each(|&node| _ = story.submit(node, txn().add(&lost, 1)));
     let unready = ever_unready(&mut story, &nodes);
-    expect_failure(4114, "not ready", || assert_eq!(unready, [], "sound nodes are not ready"));
+    assert_eq!(unready, [], "sound nodes are not ready");
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn bug_4114_nodes_with_commits_in_doubt_do_not_make_the_others_unready() {
     let sound = Vec::from_iter(survivors(&story).into_iter().filter(|&node| story.is_serving(node)));
     assert_eq!(sound.len(), 4, "three have their outcomes in the lost shard");
     let unready = ever_unready(&mut story, &sound);
-    expect_failure(4114, "not ready", || assert_eq!(unready, [], "sound nodes are not ready"));
+    assert_eq!(unready, [], "sound nodes are not ready");
 }
 
 #[test]

@@ -55,16 +55,14 @@ fn bug_4110_a_standstill_ends_with_the_process_that_asked_for_it() {
     let faults: [fn(&mut Story, NodeId); 2] =
         [|story, node| story.kill(node), |story, node| story.pause(node)];
     let waits = [false, true].map(|is_guest| faults.map(|fault| wait_after(is_guest, fault)));
-    expect_failure(4110, "writers wait", || {
-        assert!(waits.iter().flatten().all(|&wait| wait < ms(500)), "writers wait for {waits:?}")
-    });
+    assert!(waits.iter().flatten().all(|&wait| wait < ms(500)), "writers wait for {waits:?}");
 }
 
 /// The body may have a second standstill in the next view.
 #[test]
 fn bug_4110_a_standstill_ends_with_its_view() {
     let wait = wait_after(false, |story, _| ask_for_view(story));
-    expect_failure(4110, "writers wait", || assert!(wait < RUN, "writers wait for {wait:?}"));
+    assert!(wait < RUN, "writers wait for {wait:?}");
 }
 
 #[test]

@@ -34,5 +34,5 @@ fn bug_3183_a_guest_may_scan_at_the_moment_that_it_loses_its_seat() {
     story.run_for(ms(2000));
     assert!(story.take_page(guest, scan).is_some_and(|page| page.is_ok()));
     let expulsions = story.reached(Rare::GuestExpelled);
-    expect_failure(3183, "expelled", || assert_eq!(expulsions, 0, "it was expelled"));
+    assert_eq!(expulsions, 0, "it was expelled");
 }
