@@ -3,16 +3,35 @@
 //! Redis's fields are stored as a record of strings. So the feed, an export and a program read them as any other record.
 
 use super::item::Item;
+use crate::body::stack::with_room;
 use crate::encoding::envelope::Kind;
 use crate::encoding::json;
-use crate::encoding::typed::cbor;
+use crate::encoding::keys::Key;
+use crate::encoding::typed::{self, cbor};
 use crate::encoding::value_type::{Trust, ValueType};
 use ciborium::Value;
 use ciborium_ll::{Encoder, Header};
+use serde::{Serialize, de::DeserializeOwned};
 use std::borrow::Cow;
 
 /// The one field of an item that is no record.
 const VALUE: &str = "value";
+
+impl Item {
+    /// The value, as [`Tx::get`](crate::Tx::get) would return it for an object with no upgrades. A record of strings that does
+    /// not fit is read as a [`Stream`](crate::Stream) reads the entry of a Redis client.
+    pub fn decode<T: Serialize + DeserializeOwned>(&self) -> crate::Result<T> {
+        let as_entry =
+            |problem| typed::decode(Kind::Typed, &self.meant(&ValueType::of::<T>()).ok_or(problem)??);
+        with_room(|| typed::decode(self.kind, &self.bytes).or_else(as_entry))
+            .map_err(|problem| Key::plain("an item").encoding_error(problem))
+    }
+
+    /// What a Redis client, which has only strings, means by it, as the bytes of a value of this type.
+    pub(super) fn meant(&self, of: &ValueType) -> Option<Result<Vec<u8>, String>> {
+        Some(meant(&self.to_value(), of)?.and_then(|meant| typed::to_cbor(&meant)))
+    }
+}
 
 /// The stored item that has these names and values, alternately.
 pub fn to_stored(fields: &[impl AsRef<[u8]>]) -> Vec<u8> {

@@ -2,11 +2,9 @@
 
 use crate::body::stack::with_room;
 use crate::encoding::envelope::Kind;
-use crate::encoding::keys::Key;
 use crate::encoding::typed::{self, Storable, Upgrades};
 use crate::encoding::value_type::ValueType;
 use ciborium::Value;
-use serde::{Serialize, de::DeserializeOwned};
 
 /// What a queue or a map can hold: whatever an [`Object`](crate::Object) can, and in the same form; or an [`Item`].
 pub trait Element: Sized {
@@ -30,20 +28,6 @@ pub struct Item {
 }
 
 impl Item {
-    /// The value, as [`Tx::get`](crate::Tx::get) would return it for an object with no upgrades. A record of strings that does
-    /// not fit is read as a [`Stream`](crate::Stream) reads the entry of a Redis client.
-    pub fn decode<T: Serialize + DeserializeOwned>(&self) -> crate::Result<T> {
-        let as_entry =
-            |problem| typed::decode(Kind::Typed, &self.meant(&ValueType::of::<T>()).ok_or(problem)??);
-        with_room(|| typed::decode(self.kind, &self.bytes).or_else(as_entry))
-            .map_err(|problem| Key::plain("an item").encoding_error(problem))
-    }
-
-    /// What a Redis client, which has only strings, means by it, as the bytes of a value of this type.
-    pub(super) fn meant(&self, of: &ValueType) -> Option<Result<Vec<u8>, String>> {
-        Some(super::fields::meant(&self.to_value(), of)?.and_then(|meant| typed::to_cbor(&meant)))
-    }
-
     /// The value as JSON shows it. A string is text if it can be.
     pub(crate) fn to_value(&self) -> Value {
         let text =

@@ -22,7 +22,7 @@ const GROWS: &str = "a vector takes any write";
 impl Commit {
     /// One line, as `harbor changes` prints it.
     pub fn to_json(&self) -> String {
-        let mut line = Lines::default();
+        let mut line = JsonLines::default();
         line.begin_commit(self.position, self.unix_millis);
         self.changes.iter().for_each(|change| line.change(change));
         line.raw("]}");
@@ -32,9 +32,9 @@ impl Commit {
 
 /// JSON, as far as it has been written.
 #[derive(Default)]
-pub(crate) struct Lines(pub Vec<u8>);
+pub(crate) struct JsonLines(pub Vec<u8>);
 
-impl Lines {
+impl JsonLines {
     /// Adds what [`Commit::read`] and [`Commit::to_json`] would give. At a gap it adds nothing.
     pub fn commit(&mut self, noted: &NotedCommit) -> Result<()> {
         let start = self.0.len();
@@ -154,14 +154,14 @@ impl Lines {
     }
 
     /// Only the libraries tell bytes from text.
-    fn name(&mut self, kind: Kind, key: &AnyKey) -> &mut Lines {
+    fn name(&mut self, kind: Kind, key: &AnyKey) -> &mut JsonLines {
         match key {
             AnyKey::Bytes(bytes) if !matches!(kind, Kind::Map | Kind::Table) => self.text(bytes),
             key => self.plain(AsJson(&key.clone().into_value())),
         }
     }
 
-    fn item(&mut self, item: &Item) -> &mut Lines {
+    fn item(&mut self, item: &Item) -> &mut JsonLines {
         if item.kind == Kind::String {
             return self.text(&item.bytes);
         }
@@ -170,7 +170,7 @@ impl Lines {
         self.plain(AsJson(&value))
     }
 
-    fn text(&mut self, bytes: &[u8]) -> &mut Lines {
+    fn text(&mut self, bytes: &[u8]) -> &mut JsonLines {
         match str::from_utf8(bytes) {
             Ok(text) => _ = self.plain(text),
             Err(_) => write!(self.0, r#"{{"base64":"{}"}}"#, Base64Display::new(bytes, &BASE64_STANDARD))
@@ -179,17 +179,17 @@ impl Lines {
         self
     }
 
-    fn plain(&mut self, value: impl Serialize) -> &mut Lines {
+    fn plain(&mut self, value: impl Serialize) -> &mut JsonLines {
         serde_json::to_writer(&mut self.0, &value).expect(GROWS);
         self
     }
 
     /// Begins the next item of the list that is open.
-    fn next(&mut self, json: &str) -> &mut Lines {
+    fn next(&mut self, json: &str) -> &mut JsonLines {
         self.raw(if self.0.ends_with(b"[") { "" } else { "," }).raw(json)
     }
 
-    fn raw(&mut self, json: &str) -> &mut Lines {
+    fn raw(&mut self, json: &str) -> &mut JsonLines {
         self.0.extend_from_slice(json.as_bytes());
         self
     }

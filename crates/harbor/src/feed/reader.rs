@@ -1,7 +1,7 @@
 //! Reading the changes under a prefix.
 
 use super::cursor::{FeedCursor, wait};
-use super::json::Lines;
+use super::json::JsonLines;
 use super::{Commit, Position};
 use crate::api::Harbor;
 use crate::error::Result;
@@ -71,7 +71,7 @@ impl Commits {
     #[doc(hidden)]
     pub fn json_at_hand(&mut self, most: usize) -> Result<Vec<Vec<u8>>> {
         self.batch_at_hand(most, |commit| {
-            let mut line = Lines::default();
+            let mut line = JsonLines::default();
             line.commit(commit).map(|()| line.0)
         })
     }

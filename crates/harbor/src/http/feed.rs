@@ -5,7 +5,7 @@
 use super::Client;
 use super::access::{NoAuthority, OtherFormat};
 use super::backup::{await_serving_node, stream_from};
-use crate::feed::json::Lines;
+use crate::feed::json::JsonLines;
 use crate::feed::{Gathered, Policy, Position, commits_in, policy};
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, ensure};
@@ -71,7 +71,7 @@ pub fn follow(
 ) -> Result<()> {
     let (topic, (pages, fetched)) = (FeedTopic::Names(prefix.into()), sync_channel(1));
     let fetching = std::thread::spawn(move || fetch(connect, topic, after, pages));
-    let mut lines = Lines::default();
+    let mut lines = JsonLines::default();
     for page in fetched {
         let (commits, end) = commits_in(postcard::from_bytes(&page)?, prefix)?;
         let mut position = None;
@@ -165,7 +165,8 @@ pub async fn snapshot(
 ) -> Result<Position> {
     let node = await_serving_node(client, FIRST_PATIENCE).await?;
     let mut body = client.open(node, "/api/snapshot", Bytes::copy_from_slice(prefix)).await?;
-    let (mut received, mut gathered, mut lines) = (BytesMut::new(), Gathered::new(prefix), Lines::default());
+    let (mut received, mut gathered, mut lines) =
+        (BytesMut::new(), Gathered::new(prefix), JsonLines::default());
     let broken =
         "the snapshot broke off, as it does with a change of view or during a restore; run this again";
     let position = loop {

@@ -6,7 +6,7 @@
 //!
 //! Invariant: a reader of changes gets an empty page only once it has passed all that was acknowledged before it asked.
 
-use super::stretch::{Draft, Place, Stretch};
+use super::stretch::{FeedStretch, NotePlace, PageDraft};
 use crate::context::Context;
 use crate::log::chunks::{commits_in, is_ancient};
 use crate::quota::Quota;
@@ -70,7 +70,7 @@ pub(in crate::log) struct Readers {
     /// By their first epochs.
     fetches: BTreeMap<Epoch, ChunkFetch>,
     /// Oldest first.
-    stretches: VecDeque<Stretch>,
+    stretches: VecDeque<FeedStretch>,
     /// Those whose links had no room, and when they queue again.
     put_off: Option<(Time, Vec<OpenQuestion>)>,
     /// Answers that are true only if the view still stands. Each waits for an epoch that was open when it was made.
@@ -104,9 +104,9 @@ struct OpenQuestion {
 }
 
 struct BegunPage {
-    draft: Draft,
+    draft: PageDraft,
     /// A place in one of the stretches.
-    at: Option<(usize, Place)>,
+    at: Option<(usize, NotePlace)>,
 }
 
 impl Readers {
@@ -252,8 +252,11 @@ impl Readers {
             return PAGE_COST;
         }
         let commits = commits_in(&view.feed, opening, &chunks.pieces, chunks.through);
-        let stretch =
-            Stretch::new(first..chunks.through.next(), view.feed.end_of(chunks.through, opening), commits);
+        let stretch = FeedStretch::new(
+            first..chunks.through.next(),
+            view.feed.end_of(chunks.through, opening),
+            commits,
+        );
         let cost = stretch.cost();
         self.keep(cx, stretch);
         questions.into_iter().rev().for_each(|question| self.queue.push_front(Job::Serve(question)));
@@ -270,7 +273,7 @@ impl Readers {
         let BegunPage { mut draft, at } = self.begun.take().unwrap_or_else(|| {
             let room =
                 most_commits.saturating_mul(ASKED_BYTES).max(JOINED_BYTES).min(super::stretch_bytes(cx));
-            BegunPage { draft: Draft::new(question.next, *most_commits, room), at: None }
+            BegunPage { draft: PageDraft::new(question.next, *most_commits, room), at: None }
         });
         let Some((number, place)) = at.or_else(|| self.place_after(draft.next)).filter(|_| !draft.is_full)
         else {
@@ -290,13 +293,18 @@ impl Readers {
         1 + examined.cost()
     }
 
-    fn place_after(&self, position: FeedPosition) -> Option<(usize, Place)> {
+    fn place_after(&self, position: FeedPosition) -> Option<(usize, NotePlace)> {
         let number = self.stretches.iter().rposition(|it| it.epochs.contains(&position.epoch))?;
         Some((number, self.stretches[number].place_after(position)))
     }
 
     /// Answers it, or has it wait for the first epoch that is not here.
-    fn finish(&mut self, cx: &mut Context, mut question: OpenQuestion, Draft { commits, next, .. }: Draft) {
+    fn finish(
+        &mut self,
+        cx: &mut Context,
+        mut question: OpenQuestion,
+        PageDraft { commits, next, .. }: PageDraft,
+    ) {
         // The homes are asked for what follows while the answer is on its way.
         if !self.stretches.iter().any(|it| it.epochs.contains(&next.epoch))
             && !self.fetches.contains_key(&next.epoch)
@@ -320,9 +328,9 @@ impl Readers {
     }
 
     /// The newest is kept, however large it is.
-    fn keep(&mut self, cx: &Context, mut new: Stretch) {
+    fn keep(&mut self, cx: &Context, mut new: FeedStretch) {
         assert!(self.begun.is_none(), "a stretch comes while a page is begun");
-        let adjoins = |it: &mut Stretch| it.epochs.end == new.epochs.start && it.bytes < JOINED_BYTES;
+        let adjoins = |it: &mut FeedStretch| it.epochs.end == new.epochs.start && it.bytes < JOINED_BYTES;
         if let Some(last) = self.stretches.pop_back_if(adjoins) {
             new = last.joined(new);
         }

@@ -14,7 +14,7 @@ const NOTE_BYTES: usize = 512;
 /// A reader that wants over this part of a run reads it in order.
 const SEARCHED_PART: usize = 4;
 
-pub(super) struct Stretch {
+pub(super) struct FeedStretch {
     pub epochs: Range<Epoch>,
     pub bytes: usize,
     end: FeedPosition,
@@ -25,19 +25,19 @@ pub(super) struct Stretch {
 
 /// Where a note begins.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
+pub(super) struct NotePlace {
     commit: u32,
     byte: u32,
 }
 
 struct SortedRun {
-    /// By [`Note::rank`].
-    notes: Vec<Place>,
-    end: Place,
+    /// By [`PlacedNote::rank`].
+    notes: Vec<NotePlace>,
+    end: NotePlace,
 }
 
-struct Note<'a> {
-    place: Place,
+struct PlacedNote<'a> {
+    place: NotePlace,
     len: u32,
     subject: NoteSubject<'a>,
     body: &'a [u8],
@@ -60,7 +60,7 @@ pub(super) struct Examined {
 }
 
 /// A page, as far as it has been made.
-pub(super) struct Draft {
+pub(super) struct PageDraft {
     pub commits: Vec<NotedCommit>,
     /// It has all that concerns its reader up to here.
     pub next: FeedPosition,
@@ -72,18 +72,18 @@ pub(super) struct Draft {
     spans: Vec<Range<usize>>,
 }
 
-impl Stretch {
-    pub fn new(epochs: Range<Epoch>, end: FeedPosition, mut commits: Vec<NotedCommit>) -> Stretch {
+impl FeedStretch {
+    pub fn new(epochs: Range<Epoch>, end: FeedPosition, mut commits: Vec<NotedCommit>) -> FeedStretch {
         commits.retain(|commit| !commit.notes.is_empty());
         let bytes = commits.iter().map(|commit| commit.notes.len() + COMMIT_BYTES).sum();
-        Stretch { epochs, bytes, end, commits, runs: Vec::new() }
+        FeedStretch { epochs, bytes, end, commits, runs: Vec::new() }
     }
 
     /// With the one that follows it, which is still unsorted.
-    pub fn joined(mut self, mut next: Stretch) -> Stretch {
+    pub fn joined(mut self, mut next: FeedStretch) -> FeedStretch {
         self.commits.append(&mut next.commits);
         let epochs = self.epochs.start..next.epochs.end;
-        Stretch { epochs, bytes: self.bytes + next.bytes, end: next.end, ..self }
+        FeedStretch { epochs, bytes: self.bytes + next.bytes, end: next.end, ..self }
     }
 
     /// What it took to make.
@@ -91,13 +91,16 @@ impl Stretch {
         Examined { notes: self.commits.len(), bytes: self.bytes }.cost()
     }
 
-    pub fn place_after(&self, position: FeedPosition) -> Place {
-        Place { commit: self.commits.partition_point(|commit| commit.position <= position) as u32, byte: 0 }
+    pub fn place_after(&self, position: FeedPosition) -> NotePlace {
+        NotePlace {
+            commit: self.commits.partition_point(|commit| commit.position <= position) as u32,
+            byte: 0,
+        }
     }
 
     /// Sorts the next run, at a cost of about `most`, unless that place lies in one.
-    pub fn sort_towards(&mut self, place: Place, most: usize) -> Option<Examined> {
-        let mut end = self.runs.last().map_or(Place::default(), |run| run.end);
+    pub fn sort_towards(&mut self, place: NotePlace, most: usize) -> Option<Examined> {
+        let mut end = self.runs.last().map_or(NotePlace::default(), |run| run.end);
         if place < end || place.commit as usize == self.commits.len() {
             return None;
         }
@@ -115,11 +118,11 @@ impl Stretch {
     /// Adds the topic's notes from that place on, at a cost of about `most`. Returns where to go on, unless the stretch has ended.
     pub fn read(
         &self,
-        mut place: Place,
+        mut place: NotePlace,
         topic: &FeedTopic,
-        page: &mut Draft,
+        page: &mut PageDraft,
         most: usize,
-    ) -> (Option<Place>, Examined) {
+    ) -> (Option<NotePlace>, Examined) {
         let mut examined = Examined::default();
         let run = self.runs.get(self.runs.partition_point(|run| run.end <= place));
         if let Some((run, mut found)) =
@@ -150,9 +153,9 @@ impl Stretch {
     }
 
     /// The notes that may be of the topic, if those are few.
-    fn search(&self, run: &SortedRun, topic: &FeedTopic, examined: &mut Examined) -> Option<Vec<Place>> {
+    fn search(&self, run: &SortedRun, topic: &FeedTopic, examined: &mut Examined) -> Option<Vec<NotePlace>> {
         let looks = Cell::new(0);
-        let rank = |place: &Place| {
+        let rank = |place: &NotePlace| {
             looks.set(looks.get() + 1);
             self.note_at(*place).expect("the run was made of notes").rank()
         };
@@ -171,24 +174,29 @@ impl Stretch {
     }
 
     /// Pays for the note at that place, and moves past it.
-    fn take_note(&self, place: &mut Place, examined: &mut Examined, most: usize) -> Option<Note<'_>> {
+    fn take_note(
+        &self,
+        place: &mut NotePlace,
+        examined: &mut Examined,
+        most: usize,
+    ) -> Option<PlacedNote<'_>> {
         let note = (examined.cost() < most).then(|| self.note_at(*place))??;
         (examined.notes, examined.bytes) = (examined.notes + 1, examined.bytes + note.len as usize);
         place.byte += note.len;
         if place.byte as usize == self.commits[place.commit as usize].notes.len() {
-            *place = Place { commit: place.commit + 1, byte: 0 };
+            *place = NotePlace { commit: place.commit + 1, byte: 0 };
         }
         Some(note)
     }
 
-    fn note_at(&self, place: Place) -> Option<Note<'_>> {
+    fn note_at(&self, place: NotePlace) -> Option<PlacedNote<'_>> {
         let bytes = &self.commits.get(place.commit as usize)?.notes[place.byte as usize..];
         let ((subject, body), rest) = Notes::take(bytes)?;
-        Some(Note { place, len: (bytes.len() - rest.len()) as u32, subject, body })
+        Some(PlacedNote { place, len: (bytes.len() - rest.len()) as u32, subject, body })
     }
 }
 
-impl<'a> Note<'a> {
+impl<'a> PlacedNote<'a> {
     fn rank(&self) -> (Class, &'a [u8]) {
         match self.subject {
             NoteSubject::Name(name) => (Class::Name, name),
@@ -219,14 +227,14 @@ impl Examined {
     }
 }
 
-impl Draft {
+impl PageDraft {
     /// Its first commit may be larger than the `room`.
-    pub fn new(after: FeedPosition, most_commits: usize, room: usize) -> Draft {
+    pub fn new(after: FeedPosition, most_commits: usize, room: usize) -> PageDraft {
         let (commits, spans) = Default::default();
-        Draft { commits, next: after, is_full: false, most_commits, room, open: None, spans }
+        PageDraft { commits, next: after, is_full: false, most_commits, room, open: None, spans }
     }
 
-    fn offer(&mut self, commits: &[NotedCommit], topic: &FeedTopic, note: &Note) {
+    fn offer(&mut self, commits: &[NotedCommit], topic: &FeedTopic, note: &PlacedNote) {
         if !note.concerns(topic) {
             return;
         }
@@ -281,16 +289,25 @@ mod tests {
         FeedPosition { commits, ..Feed::default().end_of(Epoch(0), Epoch(0)) }
     }
 
-    fn stretch_of(notes: impl IntoIterator<Item = Value>) -> Stretch {
+    fn stretch_of(notes: impl IntoIterator<Item = Value>) -> FeedStretch {
         let commit = |(notes, number)| NotedCommit { position: position(number), date: 0, notes };
-        Stretch::new(Epoch(1)..Epoch(2), position(u32::MAX), notes.into_iter().zip(1..).map(commit).collect())
+        FeedStretch::new(
+            Epoch(1)..Epoch(2),
+            position(u32::MAX),
+            notes.into_iter().zip(1..).map(commit).collect(),
+        )
     }
 
     /// Page by page, with pages, steps and runs of any size.
-    fn read_all(stretch: &mut Stretch, topic: &FeedTopic, sorts: bool, rng: &mut Rng) -> Vec<NotedCommit> {
+    fn read_all(
+        stretch: &mut FeedStretch,
+        topic: &FeedTopic,
+        sorts: bool,
+        rng: &mut Rng,
+    ) -> Vec<NotedCommit> {
         let (mut all, mut next) = (Vec::new(), position(0));
         while next != stretch.end {
-            let mut page = Draft::new(next, rng.usize(1..20), rng.usize(1..1000));
+            let mut page = PageDraft::new(next, rng.usize(1..20), rng.usize(1..1000));
             let mut place = Some(stretch.place_after(next));
             while let Some(at) = place.filter(|_| !page.is_full) {
                 let most = rng.usize(1..100);
