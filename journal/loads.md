@@ -28,7 +28,7 @@ The index entries that a batch puts off are too many for a receipt. They stay in
 
 It says "Imported" before that deletion, and succeeds even if that fails: a run that seemed cut short would be repeated.
 
-What remains: a queue that somebody deletes between two runs looks as if workers had emptied it. The second run says that it went on, and `--overwrite` begins anew.
+A queue that somebody deletes between two runs looks as if workers had emptied it. We first went on, with a remark, which [left items out](bugs/4050-queues-place-hides-its-items.md). The second run now stops, and names the way on for each case.
 
 ## A stream with a writer
 | Option | Verdict |
@@ -36,7 +36,7 @@ What remains: a queue that somebody deletes between two runs looks as if workers
 | Empty it, and append, as before | The writer's first entry blocks all the rest |
 | Move the writer's entries behind each batch | Each batch grows with the time so far |
 | Empty it, and insert by id | A group that reads the writer's entry passes over all later batches |
-| **Put each entry where its id falls, and then remove the others** | An entry that both have is never missing. It needs an insertion in the middle, which no other writer has |
+| **Put each entry where its id falls, and then remove the others** | An entry that both have is never missing. It needs an insertion in the middle, which no other writer has. A group may still pass entries that are yet to come, and the import [then stops](bugs/4053-group-passes-over-an-overwrite.md) |
 
 The last id used to go back to the file's. It now only rises, as a group that has passed an id would never deliver its second use.
 

@@ -8,6 +8,6 @@
 
 **Cause.** As in [3000](3000-idle-trim-deletes-live-entries.md). The group's record was taken out of the tree, to be put in a root that was not saved.
 
-**Fix.** [The same](../stream-roots.md), and such an acknowledgement now writes nothing. In a stream that was spoiled so, the hidden entry is back at once. At its first write the group gets a record again, with its consumers and pending entries. Where it had come to is lost, so it begins with the first entry, as the library's did.
+**Fix.** [The same](../stream-roots.md), and such an acknowledgement now writes nothing. In a stream that was spoiled so, the hidden entry is back at once. Where the group had come to is lost, but a new one of its name has its consumers and pending entries ([4054](4054-spoiled-stream-stops-exports.md)).
 
 **Test.** `bug_3001_an_acknowledgement_that_gives_0_keeps_its_group` in `crates/redis/tests/redis/streams_by_both.rs`; `a_stream_whose_tree_was_written_without_its_root_opens_and_loses_no_more` in `crates/harbor/src/tree/stream/tests.rs`.

@@ -138,7 +138,11 @@ impl Sheet {
         let is_last =
             self.rows.len() > 2 && self.rows.last().is_some_and(|(_, last)| last.as_ref() == Ok(row));
         let is_number = |cell| super::spelling::Number::parse(cell).is_some();
-        if is_last && is_among(first, &["total", "totals", "grand total", "sum"]) && cells.all(is_number) {
+        if is_last
+            && !self.is_like_export
+            && is_among(first, &["total", "totals", "grand total", "sum"])
+            && cells.all(is_number)
+        {
             return Err(
                 "it may be the total of the rows above. Delete it, or move it up if it is a row like those"
                     .into(),
@@ -186,10 +190,17 @@ fn find_header(text: &str, keys: &[String], fields: &[&str]) -> Result<Candidate
     let known = |it: &Candidate| (count(it, &keys) + count(it, fields), count(it, &USUAL_KEYS));
     let best = candidates.iter().rev().max_by_key(|it| known(it)).unwrap_or(first);
     let (top, line) = (line_of(text, &first.row), line_of(text, &best.row));
+    // A cell of the data may be like a name. So an earlier row that fits all others, and is as full, may still be the header.
+    let mut rivals = candidates.iter().filter(|it| {
+        let is_as_full = it.delimiter != best.delimiter || filled(&it.row) >= filled(&best.row);
+        line_of(text, &it.row) < line && it.fits_rows && is_as_full
+    });
     if known(best).0 > 0 {
-        return Ok(best.clone());
+        return Ok(rivals.find(|it| known(it).0 > 0).unwrap_or(best).clone());
     }
-    if known(best).1 > 0 {
+    let has_number = best.row.iter().any(|cell| super::spelling::Number::parse(cell.trim()).is_some());
+    let is_data = rivals.any(|it| it.delimiter != best.delimiter || has_number);
+    if known(best).1 > 0 && !is_data {
         let is_clear = best.widest_above < filled(&best.row);
         ensure!(
             is_clear,

@@ -246,6 +246,7 @@ fn bug_2430_a_column_with_no_type_has_the_numbers_of_its_file_and_none_that_is_i
         ("id;tonnes\na;1,4000\n", r#"{"tonnes":1.4}"#),
         ("id,tonnes\na,1.2505E+03\nb,0.25\n", r#"{"tonnes":1250.5}"#),
         ("id,tonnes\na,1.405\n", r#"{"tonnes":1.405}"#),
+        ("id,tonnes\na,1.400\n", r#"{"tonnes":"1.400"}"#),
         ("id,code\na,1E5\n", r#"{"code":"1E5"}"#),
     ] {
         cluster.run(&import(contents));

@@ -61,6 +61,9 @@ fn streams_that_format_31_spoiled_open_and_lose_no_more() {
     new.run(&format!("restore {}", cluster.dir().join("apart-backup").display()));
     cluster.run("cluster start --node 0");
     cluster.wait_until_healthy();
+    for (name, entries) in [("hidden", 800), ("shortened", 600), ("jammed", 1), ("groupless", 1110)] {
+        assert_eq!(new.run(&format!("export {name}")).matches("\"key\"").count(), entries, "{name}");
+    }
     for cluster in [cluster, new] {
         let count = |command: &str| cluster.redis::<usize>(0, command).unwrap();
         for (name, left) in
@@ -81,6 +84,7 @@ fn streams_that_format_31_spoiled_open_and_lose_no_more() {
             assert_eq!(count(&format!("XTRIM {name} MAXLEN {}", left.len())), 1);
             assert_eq!(numbers(), Vec::from_iter(left.start + 1..=left.end));
         }
+        cluster.redis::<()>(0, "XGROUP CREATE groupless cranes $").unwrap();
         let summary = cluster.redis::<Vec<redis::Value>>(0, "XPENDING groupless cranes").unwrap();
         assert_eq!(summary[0], redis::Value::Int(8));
     }

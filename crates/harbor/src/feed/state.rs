@@ -7,7 +7,7 @@ use crate::body::describe::describe_key;
 use crate::encoding::database::Database;
 use crate::encoding::notes::KeyNote;
 use crate::error::Result;
-use crate::tree::{HeldParts, PartId, id_of};
+use crate::tree::{HeldParts, PartId, id_of, stream};
 use std::collections::BTreeSet;
 
 /// How much a filtered walk may hold back, and what an entry costs beyond its key and value.
@@ -129,6 +129,11 @@ impl Gathered {
     /// After the last entry: notes one large collection, if any is left.
     pub fn next_large(&mut self, note: impl FnMut(&[u8], KeyNote)) -> Option<()> {
         let root = self.roots.pop()?;
+        if let Some((top, empty)) = stream::emptied_top(root.envelope.kind, &root.value)
+            && !self.parts.has_changed(top.collection())
+        {
+            self.parts.insert(top, None, Some(empty));
+        }
         self.describe(&root, note);
         id_of(root.envelope.kind, &root.value).map(|id| self.parts.forget(id))
     }

@@ -1,6 +1,7 @@
 //! One consistent state of a prefix, as lines. All that they say comes from one snapshot, definitions and types too.
 
 use super::line::{Definition, FileLine, Json};
+use super::sequences::PLACE;
 use super::shared_types::{SHARED_TYPES, SharedTypes};
 use crate::api::scan::SNAPSHOT_PAGE;
 use crate::api::{Entry, Harbor};
@@ -19,7 +20,7 @@ const TRIES: usize = 5;
 
 /// It is all in memory, in the order of its keys.
 pub struct Export {
-    keys: Vec<(Change, Option<Heading>)>,
+    pub(super) keys: Vec<(Change, Option<Heading>)>,
     types: SharedTypes,
     /// The hashes, sets and sorted sets, which only Redis clients have.
     pub left_out: Vec<Vec<u8>>,
@@ -69,6 +70,10 @@ impl Export {
         if scope == Scope::Key || scope == Scope::TableOrPrefix && is_table {
             changes.retain(|it| it.key() == Some(name));
         }
+        // An unfinished import's place is about this cluster's queue. Elsewhere it would hide that queue's items.
+        changes.retain(|it| {
+            it.key().is_none_or(|key| scope == Scope::Key || !key.starts_with(PLACE.as_bytes()))
+        });
         changes.sort_by(|a, b| a.key().cmp(&b.key()));
 
         let types =

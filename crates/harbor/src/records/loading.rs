@@ -187,7 +187,7 @@ impl LoadJob {
             Destination::Table { .. } => Kind::Table,
             Destination::Map(_) => Kind::Map,
             Destination::Queue(queue) => {
-                if existing == Existing::Kept && queue.place(tx)?.is_some() {
+                if existing == Existing::Kept && queue.was_begun(tx, &self.items[0])? {
                     found.resumed.extend((batch.start == 0).then(|| queue.place_key().to_vec()));
                     return Ok(found);
                 }
@@ -251,8 +251,7 @@ impl LoadJob {
                 self.store_rows(harbor, existing, findings.swaps.get(&self.name), progress)
             }
             Destination::Stream(stream) if existing == Existing::Replaced => {
-                let (job, read) = (self.clone(), stream.clone());
-                let last = harbor.transaction().reads([&self.name]).run(move |tx| read.last_id(tx))?;
+                let (job, last) = (self.clone(), stream.begin_overwrite(harbor)?);
                 store_batches()?;
                 stream.remove_others(harbor, last, move |id| {
                     job.items.binary_search_by_key(&id, Wanted::id).is_ok()

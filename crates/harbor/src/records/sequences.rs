@@ -6,11 +6,13 @@ use crate::api::load::LOAD_BATCH;
 use crate::body::{Object, Tx};
 use crate::collections::{Item, Queue, Stream, StreamId};
 use crate::error::{Error, Result};
+use crate::tree::stream::Group;
 use harbor_core::client::{Failure, Mode};
 use ring::digest::{Context, SHA256};
+use std::sync::{Arc, OnceLock};
 
 /// How the key begins that has an import's place in a queue.
-const PLACE: &str = "harbor:import:";
+pub(super) const PLACE: &str = "harbor:import:";
 
 /// A queue that workers take from does not show how far an import has come. So each batch stores that under a key of
 /// its own, which is named by the queue and its items. The import deletes that key at its very end.
@@ -24,6 +26,8 @@ pub(super) struct StreamLoad {
     stream: Stream<Item>,
     /// The id that the exported stream had given out last.
     last_id: StreamId,
+    /// Where its groups were as an overwrite began.
+    groups: Arc<OnceLock<Vec<Group>>>,
 }
 
 impl QueueLoad {
@@ -42,8 +46,20 @@ impl QueueLoad {
     }
 
     /// How many of the items have been stored, if a run that has not finished has stored any.
-    pub fn place(&self, tx: &mut Tx) -> Result<Option<usize>> {
+    fn place(&self, tx: &mut Tx) -> Result<Option<usize>> {
         tx.get(&self.place)
+    }
+
+    /// Whether an earlier run has begun it. That fails if nothing is left of its items, for a queue that workers have
+    /// emptied looks just like one that was deleted.
+    pub fn was_begun(&self, tx: &mut Tx, first: &Wanted) -> Result<bool> {
+        match self.place(tx)? {
+            Some(done) if self.queue.is_empty(tx)? => Err(first.unfit(format!(
+                "an earlier run has added {done} of its items, and that queue is empty now. If it was deleted, \
+                 --overwrite adds all again. If workers have taken them, remove the first {done} from the file"
+            ))),
+            place => Ok(place.is_some()),
+        }
     }
 
     /// How many of these items, which follow `start` others, are in their places. It fails if another is in one.
@@ -77,16 +93,40 @@ impl QueueLoad {
 impl StreamLoad {
     pub fn new(name: &[u8], items: &[Wanted], last_id: Option<StreamId>) -> StreamLoad {
         let last_id = last_id.max(items.last().map(Wanted::id)).unwrap_or_default();
-        StreamLoad { stream: Stream::new(name), last_id }
+        StreamLoad { stream: Stream::new(name), last_id, groups: Arc::default() }
     }
 
-    pub fn last_id(&self, tx: &mut Tx) -> Result<StreamId> {
-        self.stream.last_id(tx)
+    /// Returns the stream's last id.
+    pub fn begin_overwrite(&self, harbor: &Harbor) -> Result<StreamId> {
+        let stream = self.stream.clone();
+        let look = move |tx: &mut Tx| Ok((stream.last_id(tx)?, stream.groups(tx)?));
+        let (last, groups) = harbor.transaction().reads([&self.stream]).run(look)?;
+        self.groups.get_or_init(|| groups);
+        Ok(last)
+    }
+
+    /// A group that has gone on to a writer's entry would never deliver those that are put before it.
+    fn check_none_is_passed(&self, tx: &mut Tx, items: &[Wanted]) -> Result<()> {
+        let stream = self.stream.open(tx)?;
+        for then in self.groups.get().into_iter().flatten() {
+            let Some(now) = stream.group(tx, &then.name, Mode::Read)? else { continue };
+            let is_passed = |it: &&Wanted| then.last_delivered < it.id() && it.id() <= now.last_delivered;
+            let passed = Vec::from_iter(items.iter().filter(is_passed));
+            let olds = stream.items(tx, &Vec::from_iter(passed.iter().map(|it| it.id())), Mode::Read)?;
+            if let Some((it, _)) = std::iter::zip(passed, olds).find(|(_, old)| old.is_none()) {
+                return Err(it.unfit(format!(
+                    "the group {:?} has gone past it meanwhile, and would never deliver it. Stop its workers, set it \
+                     back to before this entry, and run this again",
+                    crate::words::key(&now.name)
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// How many of these entries the stream has come past. It fails unless it has each of those.
     pub fn count_present(&self, tx: &mut Tx, items: &[Wanted]) -> Result<usize> {
-        let last = self.last_id(tx)?;
+        let last = self.stream.last_id(tx)?;
         let past = &items[..items.partition_point(|it| it.id() <= last)];
         let olds =
             self.stream.open(tx)?.items(tx, &Vec::from_iter(past.iter().map(Wanted::id)), Mode::Read)?;
@@ -104,6 +144,7 @@ impl StreamLoad {
 
     /// An entry that the stream has too is never missing from it, however the import ends.
     pub fn add(&self, tx: &mut Tx, items: &[Wanted], existing: Existing, is_last: bool) -> Result<()> {
+        self.check_none_is_passed(tx, items)?;
         let present = if existing == Existing::Kept { self.count_present(tx, items)? } else { 0 };
         let entries = Vec::from_iter(items[present..].iter().map(|it| (it.id(), it.item.to_stored())));
         // From an overwrite's first batch on, no writer gets an id that a later batch would replace.

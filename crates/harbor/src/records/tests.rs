@@ -187,7 +187,14 @@ fn bug_3005_an_import_that_is_cut_short_goes_on_after_the_jobs_that_workers_have
             assert!(*left.lock() > 0, "the process dies here");
         };
         assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| load.store(die))).is_err());
-        let taken = take_jobs(&harbor);
+        let export = Export::take(&harbor, b"", Scope::TableOrPrefix, || {}).unwrap();
+        assert_eq!(export.keys.len(), 1, "the place is not exported");
+        let mut taken = take_jobs(&harbor);
+        // An empty queue may as well have been deleted.
+        let refusal = import(&harbor, Existing::Kept, jobs()).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("remove the first {} from", taken.len())), "{refusal}");
+        let last = taken.pop().unwrap();
+        harbor.atomically(move |tx| crate::Queue::new("jobs").push_back(tx, &last)).unwrap();
         import(&harbor, Existing::Kept, jobs()).unwrap();
         assert!(taken.into_iter().chain(take_jobs(&harbor)).eq(0..ITEMS));
         assert_eq!(keys(&harbor), 0);
@@ -365,4 +372,19 @@ fn an_export_leaves_out_an_unfinished_index_that_its_rows_do_not_fit() {
     }
     let first = Export::take(&harbor, b"yard", Scope::Key, || {}).unwrap().lines().next().unwrap();
     assert_eq!(Vec::from_iter(first.definition.unwrap().indexes.iter().map(Index::name)), ["plain"]);
+}
+
+#[test]
+fn bug_4053_an_overwrite_stops_before_entries_that_a_group_has_passed_meanwhile() {
+    let (dir, moves) = (tempfile::tempdir().unwrap(), || Stream::<u64>::new("moves"));
+    let harbor = Harbor::open(dir.path()).unwrap();
+    harbor.atomically(move |tx| moves().group("cranes").move_to(tx, StreamId::ZERO)).unwrap();
+    let add_and_read = move |tx: &mut Tx| {
+        moves().add(tx, &0).and_then(|_| moves().group("cranes").read(tx, "north", usize::MAX))
+    };
+    let entries = (1..=ITEMS).map(|n| json!({"stream": "moves", "key": format!("{n}-0"), "value": n}));
+    let outcome = compared(&harbor, Existing::Replaced, entries)
+        .unwrap()
+        .store(|_| drop(harbor.atomically(add_and_read)));
+    assert!(outcome.unwrap_err().to_string().contains("has gone past it meanwhile"));
 }

@@ -293,3 +293,34 @@ fn bug_3112_no_command_prints_a_files_control_characters() {
         assert!(said.contains("[2J") && !said.contains(['\u{1b}', '\u{9b}']), "{said:?}");
     }
 }
+
+#[test]
+fn bug_4051_a_row_of_data_is_not_taken_for_the_header() {
+    let cluster = Cluster::up("--nodes 1");
+    for (contents, flags, rows) in [
+        ("code,note\na,one\nb,lost; key; found\nc,x;y;z\nd,p;q;r\n", "", 4),
+        ("name,label,kind\nseal,Seal,text\nID,Name,int\ntier,Tier,int\n", "--key name", 3),
+        ("port,country,berths\nOslo,NO,3\nJakarta,ID,5\n", "", 2),
+        ("key,value\nberths,3\ncranes,4\ntotal,7\n", "", 3),
+    ] {
+        cluster.run(&import(&cluster, "a.csv", contents, flags));
+        assert_eq!(cluster.redis::<usize>(0, "DBSIZE").unwrap(), rows, "{contents}");
+        cluster.redis::<()>(0, "FLUSHALL").unwrap();
+    }
+}
+
+#[test]
+fn bug_4052_an_overwrite_stores_no_id_twice_after_the_last_was_set_back() {
+    let cluster = Cluster::up("--nodes 1");
+    let redis = |line: &str| cluster.redis::<redis::Value>(0, line).unwrap();
+    let lines = |last: u32, value: u32| {
+        String::from_iter(
+            (1..=last).map(|n| format!("{{\"stream\":\"s\",\"key\":\"{n}-0\",\"value\":{value}}}\n")),
+        )
+    };
+    cluster.run(&import(&cluster, "a.jsonl", &lines(3000, 0), ""));
+    redis(&format!("XDEL s{}", String::from_iter((501..=3000).map(|n| format!(" {n}-0")))));
+    _ = ["XSETID s 500-0", "XADD s 501-0 value 1", "XADD s 502-0 value 1"].map(redis);
+    cluster.run(&import(&cluster, "a.jsonl", &lines(502, 2), "--overwrite"));
+    assert_eq!(cluster.redis::<Vec<redis::Value>>(0, "XRANGE s - +").unwrap().len(), 502);
+}

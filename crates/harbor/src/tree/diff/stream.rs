@@ -16,23 +16,33 @@ pub(super) struct StreamDiff {
     length: usize,
     /// Whether some entries are not in those leaves.
     has_unread: bool,
+    /// Format 31 has lost them, and told no reader. So no edit leads on from what a reader has.
+    has_lost_records: bool,
 }
 
 impl StreamDiff {
     /// From its root, and from what is held of its tree.
     pub fn side(root: &Bytes, tree: Vec<Piece>) -> Option<StreamDiff> {
-        let (head, recent) = records::parse(&stream_in(root)).ok()?;
-        let (older, of_groups) = (head.older, recent.search(&[ENTRY]).0);
-        let (mut place, mut leaves, mut has_unread) =
-            (-((older.of_groups + older.trimmed) as isize), Vec::new(), false);
+        let stored = stream_in(root);
+        let (head, recent) = records::parse(&stored).ok()?;
+        let (mut older, of_groups) = (head.older, recent.search(&[ENTRY]).0);
         let sizes = tree.iter().map(|piece| match piece {
             Piece::Leaf(leaf) => Some(leaf.len()),
             Piece::Unread(unread) => unread.count,
         });
-        // Format 31 has lost some of its records, and no reader was told.
-        if sizes.sum::<Option<usize>>().is_some_and(|count| count != older.count()) {
-            return None;
+        let count = sizes.sum::<Option<usize>>().unwrap_or(older.count());
+        let has_lost_records = count != older.count();
+        if has_lost_records {
+            // As `Records::recount` does, which takes all of the tree here.
+            let entries = tree.iter().map(|piece| match piece {
+                Piece::Leaf(leaf) => Some(leaf.len() - leaf.search(&[ENTRY]).0),
+                Piece::Unread(_) => None,
+            });
+            let left = entries.sum::<Option<usize>>().filter(|_| records::is_unsure(&stored))?;
+            older.entries = older.entries.min(left);
         }
+        let (mut place, mut leaves, mut has_unread) =
+            (older.entries as isize - count as isize, Vec::new(), false);
         for piece in tree {
             match piece {
                 Piece::Leaf(leaf) => {
@@ -47,7 +57,7 @@ impl StreamDiff {
         }
         let length = older.entries + recent.len() - of_groups;
         leaves.push((older.entries as isize - of_groups as isize, recent));
-        Some(StreamDiff { leaves, length, has_unread })
+        Some(StreamDiff { leaves, length, has_unread, has_lost_records })
     }
 
     pub fn is_whole(&self) -> bool {
@@ -56,6 +66,9 @@ impl StreamDiff {
 
     /// Entries go unread only by trimming, so all that are gone and unknown were at the front.
     pub fn edits_to<'a>(&'a self, new: &'a StreamDiff) -> Option<Vec<EditNote<'a>>> {
+        if self.has_lost_records {
+            return None;
+        }
         let (mut gone, mut added, mut later) = (Vec::new(), Vec::new(), new.entries().peekable());
         for (place, id, item) in self.entries() {
             added.extend(std::iter::from_fn(|| later.next_if(|&(_, other, _)| other < id)));

@@ -67,7 +67,8 @@ impl RawStream {
 
     /// Adds a group, or stores where one has been moved to.
     pub fn put_group(&mut self, parts: &mut dyn Parts, group: &Group) -> Result<()> {
-        self.0.change(parts, &Changes::from([(keys::group(&group.name), encode(group))]))
+        let group = self.with_orphans(parts, group.clone())?;
+        self.0.change(parts, &Changes::from([(keys::group(&group.name), encode(&group))]))
     }
 
     /// With its consumers, and all that is pending, however much.
@@ -103,20 +104,22 @@ impl RawStream {
         Ok(read.map(|read| self.head().entries_added.wrapping_sub(read) as i64))
     }
 
-    /// Gives a record again to each group that has consumers and none, and counts what each has. Where it had come to is lost.
+    /// Format 31 could lose a group's record, and keep its consumers and pending entries. A new group of that name has those.
+    pub(super) fn with_orphans(&self, parts: &mut dyn Parts, group: Group) -> Result<Group> {
+        if group.consumers == 0 { self.recounted(parts, group) } else { Ok(group) }
+    }
+
+    /// For the groups that format 31 has begun again, and so without those.
     pub(super) fn recount_groups(&mut self, parts: &mut dyn Parts) -> Result<()> {
-        let mut rest = keys::under(vec![CONSUMER]);
-        while let Some((key, _)) = self.0.range(parts, &rest, Direction::Forward, 1)?.pop() {
-            let (name, _) = postcard::take_from_bytes::<&[u8]>(&key[1..]).map_err(|_| malformed())?;
-            let [consumers, pending] = [CONSUMER, PENDING].map(|it| keys::under(keys::prefix(it, &[name])));
-            let mut group =
-                self.group(parts, name, Mode::Write)?.unwrap_or(Group::new(name, StreamId::ZERO, None));
-            group.consumers = self.0.count(parts, &consumers)? as u64;
-            group.pending = self.0.count(parts, &pending)? as u64;
-            self.put_group(parts, &group)?;
-            rest.start = consumers.end;
-        }
-        Ok(())
+        self.groups(parts)?.into_iter().try_for_each(|group| {
+            let group = self.recounted(parts, group)?;
+            self.put_group(parts, &group)
+        })
+    }
+
+    fn recounted(&self, parts: &mut dyn Parts, group: Group) -> Result<Group> {
+        let mut count = |section| self.0.count(parts, &keys::under(keys::prefix(section, &[&group.name])));
+        Ok(Group { consumers: count(CONSUMER)? as u64, pending: count(PENDING)? as u64, ..group })
     }
 
     /// Moves the group on, over these entries.

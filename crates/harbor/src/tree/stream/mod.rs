@@ -20,10 +20,12 @@ pub(super) use mending::OldStream;
 pub use pending::{Claim, Claimed, Delivery};
 pub use records::StreamHead;
 
-use super::parts::Parts;
+use super::node::Node;
+use super::parts::{PartId, Parts};
 use super::range::Direction;
-use super::root::Root;
+use super::root::{Root, id_of, schema_in};
 use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
 use crate::error::{Error, Result};
 use harbor_core::client::Mode;
 use records::Records;
@@ -54,6 +56,12 @@ pub enum Keep {
     Last(usize),
     /// Those from this id on.
     From(StreamId),
+}
+
+/// The top to read this root with, if its tree is gone and format 31 may have emptied that.
+pub(crate) fn emptied_top(kind: Kind, root: &[u8]) -> Option<(PartId, Bytes)> {
+    let id = id_of(kind, root).filter(|_| kind == Kind::Stream && records::is_unsure(schema_in(root)))?;
+    Some((PartId::top(id), Node::empty(0).bytes))
 }
 
 impl RawStream {

@@ -103,6 +103,7 @@ impl RawStream {
         if entries.is_empty() {
             return Ok(entries);
         }
+        group = self.with_orphans(parts, group)?;
         self.advance(parts, &mut group, entries.iter().map(|&(id, _)| id))?;
         // Until this consumer asks again, each of the others may take as many.
         let due = limit.saturating_mul(group.consumers as usize + 1);

@@ -105,9 +105,13 @@ pub(in crate::tree) fn parse(stored: &Bytes) -> Result<(StreamHead, Node)> {
     if is_sound { Ok((head, recent)) } else { Err(malformed()) }
 }
 
+pub(in crate::tree) fn is_unsure(stored: &[u8]) -> bool {
+    stored.first() == Some(&UNSURE_FORM)
+}
+
 impl Records {
     pub fn open(parts: &mut dyn Parts, root: Root) -> Result<Records> {
-        let is_unsure = root.schema.first() == Some(&UNSURE_FORM) && !root.is_small();
+        let is_unsure = is_unsure(&root.schema) && !root.is_small();
         let ((head, recent), tree) = (parse(&root.schema)?, RawMap::new(root));
         let mut records =
             Records { as_opened: (head, recent.clone()), head, recent, tree, has_lost_groups: false };

@@ -374,8 +374,11 @@ fn a_stream_whose_tree_was_written_without_its_root_opens_and_loses_no_more() {
         spoiled[seed as usize % 2] +=
             usize::from(open(&world.root, &mut world.parts).head().older.count() != said);
         let root = root_of(&world.root, None);
-        let (_, root) =
-            RawStream::change(&mut world.parts, (KEY, root), |_, _| Ok::<_, crate::Error>(())).unwrap();
+        let begin_group = |parts: &mut MemoryParts, it: &mut RawStream| {
+            let group = group_of(it, parts);
+            it.put_group(parts, &group)
+        };
+        let (_, root) = RawStream::change(&mut world.parts, (KEY, root), begin_group).unwrap();
         world.root = root.and_then(|root| root.bytes()).or(world.root);
         assert!(contents(&world.root, &mut world.parts) == model, "seed {seed}");
         world.spills.clear();

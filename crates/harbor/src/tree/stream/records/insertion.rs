@@ -12,8 +12,11 @@ impl Records {
         entries.iter().try_for_each(|(key, value)| self.root().check_room(key.len() + size(value)))?;
         // Those count by their ranks, and a new entry could come among them.
         self.free_trimmed(parts)?;
-        let (older, recent): (Changes, Changes) =
-            entries.into_iter().partition(|(key, _)| self.may_be_older(key));
+        // The tree may once have had later ids than the root has now, if the last id was set back.
+        let first_recent = self.first_recent_entry();
+        let (older, recent): (Changes, Changes) = entries.into_iter().partition(|(key, _)| {
+            self.may_be_older(key) && matches!(self.recent.search(key), (at, None) if at == first_recent)
+        });
         if let Some(largest) = older.values().map(size).max() {
             self.head.older.entries += self.tree.change(parts, &older)?.unsigned_abs();
             self.head.older.largest_entry_bytes = self.head.older.largest_entry_bytes.max(largest);
