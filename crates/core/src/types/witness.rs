@@ -22,6 +22,8 @@ pub(crate) struct Witness {
     pub last_view: Option<ViewId>,
     /// The newest pack that the disk has in its store, whether or not that came before its seal.
     pub listed: Option<(ViewTag, Epoch)>,
+    /// This very process has had a seat in a store in that view. It lists what its keeper wrote since only as it seals.
+    pub seated_in: Option<ViewId>,
     pub durable: Watermark,
 }
 
@@ -39,8 +41,11 @@ impl Witness {
         self.durable = self.durable.max(other.durable);
     }
 
-    /// The newest epoch of that view that this member's disk shows.
+    /// The newest epoch of that view that this member's disk may have.
     pub fn reached(&self, member: NodeId, tag: ViewTag) -> Epoch {
+        if self.seated_in == Some(tag.view) {
+            return Epoch(u64::MAX);
+        }
         let own = self.held.iter().filter(|&&(of, _)| of == member).map(|&(_, key)| key);
         own.chain(self.listed).filter(|key| key.0 == tag).map(|key| key.1).max().unwrap_or_default()
     }

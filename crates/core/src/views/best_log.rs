@@ -122,7 +122,7 @@ impl Best {
         let last = durable.max()?.epoch;
         let mut reached = Vec::from_iter(here.iter().map(|(&node, it)| it.witness.reached(node, span.tag)));
         reached.sort_unstable();
-        let first = reached.iter().nth_back(span.k - 1)?.next().max(span.first);
+        let first = reached.into_iter().nth_back(span.k - 1)?.min(last).next().max(span.first);
         // The recovery refuses those too, and can say more.
         let are_most_damaged = 2 * here.values().filter(|it| it.damaged).count() > here.len();
         (first <= last && !are_most_damaged).then_some(Trouble::Gap { first, last })

@@ -353,3 +353,20 @@ fn bug_4022_the_own_segments_of_every_member_in_a_store_may_be_spoiled_in_turn()
         story.expect("berth", 1);
     });
 }
+
+#[test]
+fn bug_4023_members_that_run_on_through_a_cold_start_do_not_pass_for_stores_that_were_put_back() {
+    let mut story = one_store(7, 0, None);
+    write(&mut story, 20);
+    let (hub, others) = hub_and_others(&story);
+    story.commit(hub, txn().set("crane", 7));
+    story.run_for(ms(25));
+    story.kill(hub);
+    for &node in &others[..3] {
+        story.kill(node);
+        story.wipe(node);
+    }
+    [hub].iter().chain(&others[..3]).for_each(|&node| story.start(node));
+    story.run_until("it serves", |story| story.is_serving(hub));
+    story.expect("crane", 7);
+}

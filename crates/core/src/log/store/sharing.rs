@@ -34,6 +34,8 @@ pub(super) struct Sharing {
     later: Option<Key>,
     /// The newest pack that it has listed. The directory's marks may not name it.
     pub listed: Option<Key>,
+    /// The last view in which it has been offered a seat.
+    pub seated_in: Option<ViewId>,
     has_found_damage: bool,
 }
 
@@ -99,6 +101,7 @@ impl FragmentStore {
     }
 
     pub fn set_offer(&mut self, offer: Option<SeatOffer>) {
+        self.sharing.seated_in = self.sharing.seated_in.max(offer.map(|offer| offer.tenure.view));
         self.sharing.reader.iter_mut().for_each(|reader| reader.set_offer(offer));
     }
 

@@ -32,7 +32,7 @@ pub(super) struct PlacementInput<'a> {
     pub eligible: &'a BTreeMap<NodeId, Incarnation>,
     /// Those of them that the operator would like to hold the roles.
     pub preferred: &'a BTreeSet<NodeId>,
-    /// The members that are known not to be preferred, whether they are up or not.
+    /// The members that are known not to be preferred, whether they are up or not. None, if no other is known to be.
     pub unpreferred: &'a BTreeSet<NodeId>,
     /// How many members can be counted on to store fragments.
     pub up: usize,

@@ -45,13 +45,17 @@ pub(super) fn is_spread(shards: usize, groups: usize) -> bool {
 /// does not matter, since spreading is never undone.
 pub(super) fn is_due(input: &PlacementInput, shards: usize, groups: usize) -> bool {
     is_large(input.data.bytes, input.data.spread_from, input.members.len())
-        && room_if_spread(shards, ring(input).len()) > shards.min(groups) as f64
+        && room_if_spread(shards, ring(input, shards).len()) > shards.min(groups) as f64
 }
 
-/// A member that may be preferred keeps its place while it is down.
-fn ring(input: &PlacementInput) -> Vec<NodeId> {
-    let may_hold = |id| input.preferred.is_empty() || !input.unpreferred.contains(id);
-    let mut ring = Vec::from_iter(input.members.iter().filter(|member| may_hold(&member.id)));
+/// A member that may be preferred keeps its place while it is down. If those cannot hold the data, all members do.
+fn ring(input: &PlacementInput, shards: usize) -> Vec<NodeId> {
+    let mut ring =
+        Vec::from_iter(input.members.iter().filter(|member| !input.unpreferred.contains(&member.id)));
+    let fits = |limit| input.data.bytes as f64 <= limit as f64 * room_if_spread(shards, ring.len());
+    if ring.is_empty() || !input.data.memory_limit.is_none_or(fits) {
+        ring = Vec::from_iter(input.members);
+    }
     ring.sort_by_key(|member| (member.site, member.rack, member.id));
     ring.iter().map(|member| member.id).collect()
 }
@@ -105,7 +109,7 @@ fn tables_by_node(holders: impl Iterator<Item = Option<NodeId>>) -> Tables {
 impl Assigner<'_> {
     /// The shards that follow on `last`, and whether any has yet to move to its place.
     pub(super) fn spread(&mut self, count: usize, last: Option<&[Shard]>) -> (Vec<Shard>, bool) {
-        let ring = ring(self.table);
+        let ring = ring(self.table, count);
         let (places, room) = (places(&ring, count), TableRoom::new(self.table.data, count, ring.len()));
         let warm = (0..count).map(|shard| last.map_or([None; 2], |last| self.survivors(&last[shard])));
         let pairs = self.step(&places, &room, &Vec::from_iter(warm), self.table.rebalance);

@@ -46,7 +46,7 @@ impl Cluster {
                 .members
                 .iter()
                 .map(|it| it.id)
-                .filter(|id| !self.preferred.contains(id))
+                .filter(|id| !self.preferred.is_empty() && !self.preferred.contains(id))
                 .collect(),
             up: eligible.len(),
             leader: *eligible.keys().next().unwrap(),
@@ -275,5 +275,20 @@ fn bug_3036_no_failure_spreads_data_over_fewer_homes_than_it_has() {
             cluster.rest();
             assert_eq!(cluster.view().shards.len(), 3, "{nodes} nodes, {lost} lost");
         }
+    }
+}
+
+#[test]
+fn bug_4024_data_goes_to_preferred_nodes_alone_only_if_it_fits_there() {
+    for memory_limit in [None, Some(GB / 2)] {
+        let mut cluster = Cluster::apart(members(7, 3, 1), Duration::from_millis(10));
+        (cluster.preferred, cluster.data.memory_limit) = ([NodeId(0)].into(), memory_limit);
+        cluster.rest();
+        cluster.lose(&[NodeId(0)]);
+        cluster.rest();
+        cluster.down.clear();
+        cluster.rest();
+        assert_eq!(cluster.view().is_spread(), memory_limit.is_some());
+        assert!(memory_limit.is_none() || cluster.largest_share() <= 0.5, "{:?}", cluster.view().shards);
     }
 }

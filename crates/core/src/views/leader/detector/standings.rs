@@ -37,9 +37,10 @@ impl FailureDetector {
         self.peers.values().filter(|peer| !peer.is_down()).map(|peer| peer.data_bytes).max().unwrap_or(0)
     }
 
-    /// Those who have said that they ask for no roles. A new leader cannot know that of a member that is down.
+    /// Those who have said that they ask for no roles, if others do. A new leader cannot know that of a member that is down.
     pub fn unpreferred(&self) -> std::collections::BTreeSet<NodeId> {
         let heard = self.peers.iter().filter(|(_, peer)| peer.identity.is_some() && !peer.prefers_roles);
-        heard.map(|(&node, _)| node).collect()
+        let has_preference = self.peers.values().any(|peer| peer.prefers_roles);
+        heard.map(|(&node, _)| node).filter(|_| has_preference).collect()
     }
 }
