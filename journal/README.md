@@ -151,7 +151,8 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md), [stores](stores.md), [their speed](log-path.md) | What a sync costs, and how we know that it happened |
 | [Durable writes](durable-writes.md), [marks](marks.md), [branches](branches.md) | Which syncs are trusted, telling damage from a torn write, and a copy from its original |
-| [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
+| [Scrubbing](scrubbing.md), [belief against disk](belief.md) | Finding damage before the data is needed, and holding only what a start would find |
+| [Held room](held-room.md) | A full disk is an answer, and never a death |
 | [Addresses and seals](record-addresses.md) | Telling a misplaced record or a wrong fragment from a right one |
 
 | Failures | |
@@ -204,17 +205,17 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [One state and one time](one-time.md) | How a run, a snapshot and a listing judge expiry |
 | [Ageing](ageing.md) | When a token, a placeholder or a script ends |
 | [Collections](collections.md), [writing large ones](collection-writes.md), [scans](scans.md) | A queue and an ordered map made of objects; walking all keys |
-| [Tables](tables.md) | Rows with indexes, stripes, and splits that are put off |
-| [Streams](streams.md) | Recent records in the key's object, and older ones in the tree |
-| [Restoring to a moment](restoring-to-a-moment.md) | A backup that follows the feed keeps writes as they are stored, so a replay knows of no kind of value |
+| [Tables](tables.md), [the order of times](order-of-times.md) | Rows with indexes, stripes, and splits that are put off |
+| [Streams](streams.md), [their roots](stream-roots.md) | Recent records in the key's object, and older ones in the tree |
+| [Restoring to a moment](restoring-to-a-moment.md), [archives by position](archives-by-position.md) | A backup that follows the feed keeps writes as they are stored, so a replay knows of no kind of value |
 | [Messages](messages.md) | Publish/subscribe as notes in the feed: sent exactly if their transaction commits, with no lock and no set-up |
 | [Flushing](flushing.md) | An atomic `FLUSHALL` beside clients that go on |
-| [Records](records.md) | Types as data, by which JSON is checked; exports and imports |
+| [Records](records.md), [loads](loads.md) | Types as data, by which JSON is checked; exports and imports |
 | [The feed](feed.md) | Every commit under a prefix, in one order, with no object that all writers want |
-| [The Redis protocol](redis.md), [databases](databases.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md), [its edges](redis-edges.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |
+| [The Redis protocol](redis.md), [its bounds](redis-bounds.md), [databases](databases.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md), [its edges](redis-edges.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |
 | [Python](python.md) | Bodies in greenlets on the node's own threads, and what the GIL costs |
 | [Strangers](strangers.md), [Lua's advisories](lua-advisories.md), [TLS](tls.md), [bad objects](bad-objects.md) | What a hostile caller can take from a node |
-| [Upgrades](upgrades.md), [format 31](format-31.md), [room for a copy](room.md), [backups](backups.md), [salvage](salvage.md), [its collections](salvage-by-checksums.md), [those whose keys are lost](salvage-of-rootless-collections.md), [observing](observing.md), [advice](advice.md), [what the runbook leaves out](runbook-edges.md), [local clusters](local-clusters.md) | The operator's side |
+| [Upgrades](upgrades.md), [format 31](format-31.md), [room for a copy](room.md), [backups](backups.md), [salvage](salvage.md), [of stores](salvage-of-stores.md), [its collections](salvage-by-checksums.md), [those whose keys are lost](salvage-of-rootless-collections.md), [observing](observing.md), [advice](advice.md), [what the runbook leaves out](runbook-edges.md), [local clusters](local-clusters.md) | The operator's side |
 
 | How we know | |
 |---|---|
@@ -224,7 +225,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Our audit](audit.md), [its runs](audit-runs.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
 | [The list of promises](promises-list.md), [its checks](promise-checks.md), [the fine print](fine-print.md) | The first 92, frozen; a verdict on each after the fixes; and what became of each exception |
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
-| [The bugs](bugs/README.md) | Over 700, most of them found by reading, each with its cause, fix, test and cost |
+| [The bugs](bugs/README.md) | Over 900, most of them found by reading, each with its cause, fix, test and cost |
 | [Suspicions](suspicions.md) | What that reading only suspected, and a verdict on each |
 | [Assumptions](assumptions.md), [a second reading](second-reading-of-the-last-fixes.md) | What the code takes for granted of clients, kernels and containers, and what of that was wrong |
 | [Traps](traps.md) | Each way in which a draft of the design broke, with its test |

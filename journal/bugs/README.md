@@ -700,7 +700,7 @@ At e4d223f it was busy during the first two.
 | [1740](1740-full-disks-refuse-the-end-of-a-restore.md) | Full disks refuse the end of a restore, and a flush | fixed |
 | [1741](1741-burst-outruns-the-reserve-on-the-disks.md) | A burst of large writes fills disks that are nearly full | fixed |
 | [1742](1742-containers-count-the-same-space.md) | Nodes in containers each count the same free space | fixed |
-| [1743](1743-restart-fills-disks-that-refuse-writes.md) | A restart fills a store that has less than two segments free | open |
+| [1743](1743-restart-fills-disks-that-refuse-writes.md) | A restart fills a store that has less than two segments free | fixed |
 | [1744](1744-one-short-disk-refuses-as-a-view-begins.md) | One short disk can have writes refused as a view begins | fixed |
 | [1745](1745-cancelled-removal-still-asks-for-room.md) | A removal that was taken back still asks for room | fixed |
 | [1746](1746-roles-keep-going-to-nodes-that-flap.md) | Roles keep going to nodes whose data links flap | fixed |
@@ -720,7 +720,7 @@ At e4d223f it was busy during the first two.
 | [1970](1970-guest-that-may-write-delays-others.md) | A hostile guest that may write can hold others up, and any can flood its hub | open |
 | [1971](1971-member-waits-behind-a-burst-of-readers.md) | A member's write waits behind another member's burst that reads the same key | open |
 | [1975](1975-burst-of-new-values-overshoots.md) | A burst of new values from many guests fills disks that are nearly full | fixed |
-| [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | open |
+| [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | fixed |
 | [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | fixed |
 | [1941](1941-salvage-drops-a-map-in-silence.md) | A salvage drops a map in silence if the record that made it large is lost | fixed |
 | [1965](1965-standstill-costs-a-declared-body-its-run.md) | A standstill can cost a declared body its run | open |
@@ -769,7 +769,7 @@ At e4d223f it was busy during the first two.
 | [2400](2400-spread-data-swamps-crowded-machines.md) | Spread data can swamp crowded machines, and calls then fail with no fault | fixed |
 | [2430](2430-import-keeps-doubtful-numbers-as-text.md) | With no type to go by, an import stores some numbers of a column as text | fixed |
 | [2460](2460-rival-scheduler-drops-runs-for-ever.md) | Under a rival scheduler, a body that lacks room may be run for ever | fixed |
-| [2461](2461-log-is-not-trimmed-after-hung-homes.md) | After the disks of all homes have hung, an idle cluster leaves its log untrimmed | open |
+| [2461](2461-log-is-not-trimmed-after-hung-homes.md) | After the disks of all homes have hung, an idle cluster leaves its log untrimmed | fixed |
 | [2462](2462-slow-script-waits-out-a-hung-disk.md) | A slow script on a sound node may wait until another's disk no longer hangs | open |
 | [2500](2500-writers-of-a-table-undo-each-others-entries.md) | Writers of a table undo each other's entries | fixed |
 | [2510](2510-thousand-nodes-collapsed-once.md) | A thousand nodes on one machine once gave up most of their load | open |
@@ -789,6 +789,10 @@ At e4d223f it was busy during the first two.
 | [3009](3009-start-prefers-the-damaged-copy.md) | A start prefers a damaged copy to the one that repaired it | fixed |
 | [3010](3010-running-members-miss-a-store-that-is-put-back.md) | Running members miss a store that is put back | fixed |
 | [3011](3011-scrub-misses-marks-and-heads.md) | The scrub reads neither a store's marks nor its heads | fixed |
+| [3012](3012-salvage-drops-an-old-copy-of-a-store.md) | A salvage throws away a store's old copy when it is given the newer one too | fixed |
+| [3013](3013-salvage-passes-over-later-views.md) | A salvage passes over what stores hold of later views, and refuses stores alone | fixed |
+| [3014](3014-archive-misses-a-lost-file.md) | An archive's missing file is not noticed, and an old state is restored as the latest | fixed |
+| [3015](3015-burst-deletes-an-archives-history.md) | A burst of writes makes `--keep` delete an archive's whole history | fixed |
 | [3016](3016-interrupted-subscriber-loses-messages.md) | A signal makes a Python subscriber lose messages in silence | fixed |
 | [3017](3017-unsubscribe-drops-acknowledged-messages.md) | `UNSUBSCRIBE` drops messages that were acknowledged before it | fixed |
 | [3018](3018-stop-cuts-off-a-reply.md) | SIGTERM cuts off the reply of a pop that has committed | fixed |
@@ -796,12 +800,39 @@ At e4d223f it was busy during the first two.
 | [3020](3020-a-round-trip-drops-small-things.md) | An export and its import drop a row of blanks, an empty stream, a last id and an expiry | fixed |
 | [3021](3021-a-load-brings-back-a-dropped-index.md) | A load brings back an index that was dropped | fixed |
 | [3022](3022-recent-copy-of-a-store-is-served.md) | A recent copy of a store that has most members is served as the truth | fixed |
+| [3030](3030-nobody-trims-a-store-after-seven-views.md) | After seven views nobody trims a store, and the disks fill | fixed |
+| [3031](3031-overwrites-of-spread-data-fill-the-disks.md) | Overwrites of spread data fill disks of the advised size | fixed |
+| [3032](3032-a-rewritten-log-cannot-be-trimmed-in-steps.md) | After an upgrade, overwrites fill the disks | fixed |
+| [3033](3033-a-watched-queue-fills-the-disks.md) | Workers that pop and push fill the disks while the feed is on | fixed |
+| [3034](3034-kept-changes-keep-an-empty-cluster-full.md) | Kept changes leave a cluster with no keys full | fixed |
+| [3035](3035-full-disks-take-data-during-a-rebuild.md) | While a shard is rebuilt, full disks take new data | fixed |
 | [3036](3036-restart-spreads-data-that-does-not-fit.md) | A restart spreads data over fewer homes than it had | fixed |
 | [3037](3037-lost-preferred-node-overfills-the-others.md) | When a preferred node stops, the others are filled past the ceiling | fixed |
 | [3038](3038-change-of-members-overfills-a-node.md) | A change of members fills one node past the ceiling | fixed |
 | [3039](3039-spread-home-keeps-gigabytes-of-old-values.md) | A home of spread data keeps over a gigabyte of old values | fixed |
 | [3040](3040-late-mark-and-an-old-directory-pass-for-two-histories.md) | A late mark and one old directory pass for two histories | fixed |
+| [3050](3050-pages-skip-rows-or-never-end.md) | Pages of a query skip rows, or never end | fixed |
+| [3051](3051-times-sort-as-text-in-rust.md) | In Rust, times beside `OtherFields`, and local times, sort as text | fixed |
+| [3052](3052-times-sort-as-text-in-pydantic-models.md) | Times sort as text in some Pydantic models | fixed |
+| [3053](3053-unique-index-takes-duplicates-before-it-is-ready.md) | A unique index takes duplicates after its builder has died | fixed |
+| [3054](3054-table-keeps-an-older-type.md) | A table keeps the older program's type after `build_indexes` | fixed |
+| [3055](3055-build-passes-over-optional.md) | `build_indexes` passes over a change of `optional` | fixed |
+| [3056](3056-bound-with-nanoseconds-is-hours-off.md) | A range is hours off if its bound has nanoseconds | fixed |
+| [3057](3057-last-date-sorts-first.md) | `NaiveDate::MAX` sorts before every date | fixed |
+| [3058](3058-round-wide-integer-matches-wrong-rows.md) | A round integer of over 64 bits matches the wrong rows | fixed |
+| [3059](3059-redis-client-stores-what-its-program-cannot-read.md) | A Redis client stores rows that their program cannot read | fixed |
 | [3060](3060-payload-is-parsed-as-json.md) | A stream of bytes parses what a Redis client added | fixed |
+| [3061](3061-wrong-clock-restores-another-moment.md) | One node's wrong clock makes `restore --to` give another moment | fixed |
+| [3062](3062-aborted-exact-restore-leaves-tokens.md) | After an aborted `--exact`, tokens say "applied" of writes that it has deleted | fixed |
+| [3063](3063-prefix-restore-ends-another.md) | The restore of one prefix ends that of another, and clients are served half of it | fixed |
+| [3064](3064-positions-recur-in-another-history.md) | After disks are put back, an archive or a reader of the feed joins two histories | fixed |
+| [3065](3065-pipeline-hides-transactions-from-the-feed.md) | Pipelined transactions vanish from the feed | fixed |
+| [3066](3066-mirror-trims-the-wrong-entries.md) | The SQLite mirror keeps trimmed entries, and deletes live ones | fixed |
+| [3067](3067-feed-drops-a-repeated-field.md) | The feed drops a value of an entry that names a field twice | fixed |
+| [3068](3068-expired-collection-is-never-deleted.md) | An expired collection is never `deleted` if one of its kind takes its place | fixed |
+| [3069](3069-busy-node-left-out-of-pubsub.md) | `PUBSUB` says that a busy node's subscribers do not exist | fixed |
+| [3070](3070-write-runs-after-an-unnoticed-close.md) | A Redis write runs though its client's close had reached the node | fixed |
+| [3071](3071-abandoned-keys-script-runs-later.md) | A script with `KEYS` runs seconds after its client has hung up | fixed |
 | [3072](3072-an-export-has-a-later-definition.md) | An export has a table's rows from one state, and its definition from a later one | fixed |
 | [3073](3073-a-decimal-is-a-thousand-times-too-small.md) | With semicolons, a `Decimal` of `1.250` is stored as 1.25 | fixed |
 | [3074](3074-plain-keys-take-the-first-keys-type.md) | Plain keys in CSV are read by the first key's type | fixed |
@@ -812,26 +843,113 @@ At e4d223f it was busy during the first two.
 | [3079](3079-get-prints-another-row.md) | `harbor get` prints another key's row | fixed |
 | [3080](3080-an-overwrite-spoils-a-groups-lag.md) | `--overwrite` spoils a group's lag | fixed |
 | [3081](3081-status-counts-one-store-as-two.md) | `status` counts one store as two | fixed |
+| [3103](3103-read-only-pubsub-wipes-the-feed.md) | A read-only user's `PUBSUB` publishes, and so wipes the feed | fixed |
+| [3104](3104-pubsub-channels-freezes-the-port.md) | One `PUBSUB CHANNELS` stops every node's Redis port, or takes gigabytes | fixed |
+| [3105](3105-xread-swells-a-node.md) | One `XREAD` of a read-only user takes gigabytes | fixed |
+| [3106](3106-blocked-xread-holds-writers-up.md) | A read-only user's blocked `XREAD` makes every write to its stream wait | fixed |
+| [3107](3107-blocked-xreads-swell-the-hub.md) | A read-only user's blocked `XREAD`s take gigabytes at the hub | fixed |
+| [3108](3108-one-message-to-many-patterns.md) | One message to many patterns stops a node's Redis port for 20 s | fixed |
+| [3109](3109-xack-with-a-long-group.md) | One `XACK` of 1.4 MB takes gigabytes | fixed |
 | [3110](3110-a-csv-export-has-formulas.md) | Users' text in a CSV export can be a formula | fixed |
 | [3111](3111-an-export-is-open-to-all.md) | A new export is open to all local users | fixed |
 | [3112](3112-an-import-prints-escape-sequences.md) | `import` prints a file's escape sequences to the terminal | fixed |
+| [3113](3113-reserved-names-reach-the-libraries.md) | A read-only subscriber hears Harbor's own messages, and `get` reaches another database | fixed |
 | [3115](3115-python-aborts-at-exit-in-a-load.md) | Python aborts at exit if a daemon thread is in `load` | fixed |
+| [3130](3130-undeclared-body-starves.md) | An undeclared body does not begin while others keep coming | open |
+| [3131](3131-standstill-waits-for-a-snapshot.md) | While all snapshots are in use, one standstill stops every write | open |
+| [3132](3132-end-of-a-flush-waits-for-a-slow-body.md) | The end of a flush stops all writers behind the slowest transaction | open |
+| [3133](3133-held-up-wait-for-the-sentrys-keys.md) | After a hold-up, a node's transactions wait for the keys of one of them | open |
+| [3134](3134-reader-of-a-cache-waits-for-a-flush.md) | A reader of expiring keys waits out another database's flush | open |
+| [3135](3135-planned-view-costs-a-run.md) | A planned change of view runs a declared body again | open |
+| [3136](3136-watch-loop-with-a-keys-script.md) | A `WATCH` loop with a script that calls `KEYS` loses for ever | open |
+| [3137](3137-large-read-is-refused.md) | A large read fails with `TooLarge`, though it has lost few snapshots or none | open |
 | [3138](3138-claim-behind-trimmed-entries.md) | A claim never gets past many trimmed entries | fixed |
+| [3139](3139-keys-scripts-refused-one-by-one.md) | A cut-off node refuses `KEYS` scripts one by one, 8 s apart | fixed |
+| [3140](3140-cut-off-node-holds-a-flush.md) | A node that is cut off holds a flush for a minute | open |
+| [3141](3141-crash-in-the-first-spreading.md) | One crash in the first spreading makes most keys wait for a rebuild | open |
 | [3142](3142-ctrl-c-does-not-end-a-load.md) | Ctrl-C does not end a `load` for tens of seconds | fixed |
 | [3160](3160-restart-ends-workers.md) | A node's routine restart ends its RQ and Celery workers | fixed |
 | [3161](3161-ioredis-subscriber-stays-deaf.md) | After an outage, a stock ioredis subscriber is deaf for good | fixed |
 | [3163](3163-idle-subscriber-closed-for-others.md) | An idle subscriber is closed for messages that nobody listens to | fixed |
 | [3164](3164-blocked-subscriber-hears-nothing.md) | A RESP3 subscriber hears nothing while it waits in a pop | fixed |
 | [3165](3165-short-patterns-meet-the-limit.md) | 12,400 short patterns meet the limit of 32 MiB | fixed |
+| [3166](3166-one-lost-node-fails-a-backup.md) | One lost node makes a backup fail for good, if clients write faster than it fetches patches | fixed |
+| [3167](3167-copy-of-a-running-archive.md) | A copy of a running archive cannot be restored | fixed |
+| [3168](3168-damaged-changes-spoil-later-backups.md) | Damage in a file of changes spoils the states after later, intact full backups | fixed |
+| [3169](3169-restore-of-the-latest-cannot-be-repeated.md) | An interrupted restore of an archive's latest state cannot be run again | fixed |
+| [3170](3170-prefix-overwrite-hides-a-mixture.md) | `--overwrite --prefix` does not say that it has left a mixture | fixed |
+| [3174](3174-prefix-snapshot-in-a-slow-loop.md) | Python's `snapshot_of` is lost in a slow loop | open |
 | [3175](3175-an-overwrite-stops-half-done.md) | `import --overwrite` stops half done, at every run | fixed |
 | [3176](3176-an-export-with-a-wide-bound-is-refused.md) | An export with a wide bound cannot be imported | fixed |
+| [3177](3177-json-set-stores-what-json-get-refuses.md) | `JSON.SET` stores what `JSON.GET` then refuses | fixed |
 | [3178](3178-full-cluster-refuses-a-capped-xadd.md) | A full cluster refuses an `XADD` that trims | fixed |
 | [3179](3179-xautoclaim-reads-busy-entries.md) | `XAUTOCLAIM` meets the size limit for entries that it leaves | fixed |
+| [3180](3180-two-patterns-list-every-database.md) | A script with two `KEYS` patterns fails for another database's keys | open |
+| [3181](3181-largest-value-in-a-flush.md) | During a flush, a value of the largest size is refused | open |
+| [3182](3182-forked-child-keeps-a-stores-locks.md) | A forked child keeps its parent's locks on a store | open |
+| [3183](3183-hub-expels-a-guest-that-scans.md) | A hub expels a sound guest that scans as a view ends | open |
+| [3184](3184-nineteen-nodes-take-what-sixteen-do.md) | Nineteen nodes take no more data than sixteen | open |
+| [3200](3200-backlog-loses-its-deadlines.md) | After a change of view, an overloaded cluster commits nothing for one deadline | open |
+| [3201](3201-large-tls-cluster-starts-slowly.md) | Under TLS a large cluster takes minutes to start | open |
+| [3202](3202-rolling-restart-on-noisy-machines.md) | On twelve noisy machines a rolling restart gave up 29% of its load | open |
+| [4000](4000-empty-epochs-fill-disks-that-cannot-be-trimmed.md) | Scans and small writes fill the disks while the log cannot be trimmed | fixed |
+| [4001](4001-members-in-a-store-do-not-see-it-fill.md) | Members in a store do not see their disk fill | fixed |
+| [4002](4002-a-full-disk-stops-its-node.md) | A node whose disk fills stops, and stops again at each start | fixed |
+| [4003](4003-what-held-room-does-not-cover.md) | A full disk can still stop a node that copies on write, or hold writes up | open |
 | [4020](4020-member-is-up-before-its-marks-say-so.md) | A mended member is `up` before its marks say so | fixed |
 | [4021](4021-stopping-node-counts-as-up.md) | A node that is stopping counts as `up` | fixed |
+| [4022](4022-scrub-misses-the-label-of-a-member-in-a-store.md) | The scrub misses the label of a member in a store | fixed |
+| [4023](4023-survivors-make-a-sound-cluster-refuse.md) | Members that run on make a sound cluster refuse its cold start | fixed |
+| [4024](4024-data-spreads-onto-the-only-preferred-node.md) | A restart of the only preferred node spreads all data onto it | fixed |
+| [4025](4025-late-mark-before-the-next-keepers-first.md) | A late mark can still pass for another history | open |
+| [4026](4026-status-is-late-for-a-poured-copy.md) | `status` is late for a store that is overwritten in place, and for a removal | open |
 | [4040](4040-a-deep-value-is-exported-and-refused.md) | A value just within JSON's depth is exported, and then refused | fixed |
 | [4041](4041-csv-takes-layout-for-data.md) | A CSV file's layout is taken for data | fixed |
 | [4042](4042-a-string-under-the-shared-types-stops-exports.md) | A string under `harbor:types` makes every export and import fail | fixed |
+| [4043](4043-small-flaws-of-loads-and-exports.md) | Small flaws of loads and exports | open |
+| [4050](4050-queues-place-hides-its-items.md) | An import's place in a queue hides items from a later import | fixed |
+| [4051](4051-data-row-is-taken-for-the-header.md) | A row of data is taken for a CSV file's header | fixed |
+| [4052](4052-overwrite-stores-an-id-twice.md) | An overwrite stores a stream's id twice | fixed |
+| [4053](4053-group-passes-over-an-overwrite.md) | A group passes over most of an overwrite | fixed |
+| [4054](4054-spoiled-stream-stops-exports.md) | A stream that format 31 spoiled stops exports, and its lost group is both missing and there | fixed |
+| [4060](4060-excerpt-of-two-prefixes-is-empty.md) | An excerpt of one prefix and then another is empty, and its exact restore deletes the second | fixed |
+| [4061](4061-salvage-cannot-see-earlier-losses.md) | A salvage cannot see an earlier loss, or a lost removal | open |
+| [4062](4062-skewed-hub-misdates-an-archives-edges.md) | One hub's wrong clock can misdate the edges of an archive | open |
+| [4063](4063-reader-within-carried-epochs.md) | A reader may miss that disks were put back, within a recovery's epochs | open |
+| [4080](4080-tryagain-ends-workers.md) | `TRYAGAIN` can end an RQ or Celery worker | open |
 | [4100](4100-remove-all-leaves-entries.md) | `remove_all` leaves removed rows in the indexes | fixed |
+| [4101](4101-index-built-across-a-rename-lacks-rows.md) | An index that is built across a `RENAME` lacks rows | fixed |
 | [4102](4102-failed-body-leaks-an-expired-collection.md) | A body that is too large leaks a collection that it found expired | fixed |
+| [4110](4110-standstill-outlives-its-asker.md) | A standstill outlives the process or the view that it began in | open |
+| [4111](4111-missed-deadlines-keep-their-places.md) | In a rebuild, calls that have missed their deadlines keep their places | open |
+| [4112](4112-new-guest-waits-for-the-markers-shard.md) | A new guest can use no key while the marker's shard is rebuilt | open |
+| [4113](4113-reservations-pass-a-rebuild.md) | In a rebuild, an undeclared body keeps sound keys locked | open |
+| [4114](4114-long-rebuild-makes-all-unready.md) | Eight seconds into a rebuild, every node says that it is not ready | open |
+| [4115](4115-standstill-waits-for-a-rebuild.md) | In a rebuild, one standstill stops every write until the end | open |
+| [4120](4120-a-pair-never-frees-its-stores.md) | A cluster that shrinks to two never frees its stores | fixed |
+| [4121](4121-restore-takes-a-backup-that-does-not-fit.md) | A restore takes a backup that is twice the memory limit | fixed |
+| [4122](4122-stopped-backup-leaves-every-write-kept.md) | Ctrl-C of a plain backup leaves the cluster keeping every write, and no command ends that | fixed |
+| [4125](4125-prefix-restore-refuses-work-outside-it.md) | The restore of a prefix refuses some work outside the prefix | open |
+| [4126](4126-guests-abort-is-not-refused.md) | A guest's `abort_restore` is not refused, and reports a lost majority | fixed |
+| [4130](4130-skipped-default-beside-a-checked-part.md) | A Redis client can store a default that a Rust type skips, beside a part with code of its own | open |
+| [4131](4131-page-after-an-older-row-that-is-gone.md) | A page skips rows after an older row that has been removed or rewritten | open |
+| [4170](4170-tokens-holder-waits-for-a-rebuild.md) | In a rebuild, the priority token's holder keeps its keys and the token | open |
+| [4200](4200-popped-item-goes-with-its-connection.md) | A popped item is lost with a connection that breaks before the reply | limit |
+| [4201](4201-guest-can-falsify-the-feed.md) | A guest that may write is trusted with more than its keys | open |
+| [4202](4202-writer-can-end-views.md) | A Redis user who may only write can end views, and hold all clients up | open |
+| [4203](4203-reader-sees-results-and-delays-writers.md) | A read-only guest can read tokens' results, and delay a key's writers | open |
+| [4204](4204-one-slow-disk-paces-a-cold-start.md) | One slow disk holds up the cold start of an odd cluster | open |
+| [4205](4205-paused-bodies-run-out-of-threads.md) | Rust bodies lose runs, or stop their node, for want of threads | open |
+| [4206](4206-short-limits-are-not-kept.md) | Very short time limits and deadlines are kept late | open |
+| [4207](4207-majority-cannot-carry-the-rate.md) | After the loss of many machines, the majority gives up much of its load | open |
+| [4208](4208-peak-and-failovers-miss-their-targets.md) | The main job's peak, and its failovers, miss their targets | open |
+| [4209](4209-listings-wait-for-a-long-flush.md) | With large data, listings wait minutes for a flush, and a failure pauses longer | open |
+| [4210](4210-spread-data-commits-slowly.md) | Spread data commits a third more slowly | open |
+| [4211](4211-large-writers-wait-by-the-square.md) | Mixed large writers of one key wait by the square of their number | open |
+| [4212](4212-stalling-hub-keeps-its-roles-for-long.md) | A hub that keeps standing still takes up to 20 s to hand over | open |
+| [4213](4213-early-waiter-gets-unknown.md) | A waiter that is woken early in a stall gets `Unknown` | open |
+| [4214](4214-range-by-name-is-still-walked.md) | `ZREMRANGEBYLEX` is still refused on some large sets | open |
+| [4215](4215-paused-node-begins-an-abandoned-restore.md) | A paused node may begin a restore whose command has been interrupted | open |
+| [4216](4216-short-naps-are-not-charged.md) | A body's short naps are not charged, and a slow turn may fail a `WATCH` loop twice | open |
+| [4217](4217-runs-that-failed-with-no-cause-found.md) | Some runs failed, and no cause was found | open |
 | [4218](4218-line-printed-as-a-file-opens.md) | A line that is printed as a node opens a file may land in it | open |
