@@ -36,7 +36,7 @@ pub enum Scope {
 }
 
 /// What a collection's first line says, if its items do not say all.
-enum Heading {
+pub(super) enum Heading {
     Table(Box<Definition>),
     LastId(StreamId),
 }
