@@ -10,6 +10,8 @@ No random run had a finite disk, and the simulator gave a store and its members'
 With segments of 64 and 128 KiB, the old code failed 61 of 200 seeds, and the first version of this design 18, all with stores ([4001](bugs/4001-members-in-a-store-do-not-see-it-fill.md)).
 A page is 16 to 32 times as much of such a segment as of a real one, and the padding of epochs ate the reserve. So the runs now draw 256 and 512 KiB, and the smaller sizes were not run again.
 
+On ext4 with 82 MiB free, three nodes with stores and 20 MiB of data took 800 MiB of overwrites and 20 restarts. At least 22 MiB were free at each of five looks (one run).
+
 ## Options
 | How a write gets its room | |
 |---|---|
@@ -43,6 +45,7 @@ Those segments count only for a checkpoint's step. When they counted as free roo
 A step ends before the epoch that would take it over a third of the room. When it took that epoch in, a burst of large values filled a lone node's disk.
 
 ## What is left
+- In one random run of a hundred, the cluster [still uses up its room, and waits](bugs/4003-short-disks-can-still-run-out.md).
 - The reckoning in `log/space.rs` is still there, with more in it than before. We had meant to replace it. But held segments say only that a member can write, and not when a majority should refuse.
 - If a majority's disks are full, with their spare segments spent, the cluster waits until somebody makes room. So does a member whose store has not even the 8 KiB for a keeper's marks.
 - A member with too small a disk keeps coming back after each trim, and slows the others while it is there.

@@ -82,6 +82,14 @@ fn no_node_stops_on_disks_of_two_to_four_shares() {
 }
 
 #[test]
+fn bug_4003_a_cluster_on_short_disks_never_waits_for_room() {
+    let failed = [1038, 1091, 1255, 1305].map(|seed| random::crowd_disks(seed, |_| {}).err());
+    for message in failed.into_iter().flatten().map(|failed| failed.message) {
+        harbor_known_bugs::expect_failure(4003, "LowOnDisk", || panic!("{message}"));
+    }
+}
+
+#[test]
 fn no_wake_up_is_lost_under_random_faults() {
     all_pass(400, Skew::Waiting);
 }

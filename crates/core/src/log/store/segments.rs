@@ -88,21 +88,19 @@ impl Segments {
     pub fn takes(&self, cx: &Context, len: u64, has_refused: bool) -> bool {
         let Some((segment, offset)) = self.end else { return false };
         let rest = self.files.len_of(segment).saturating_sub(offset);
+        let for_label = if self.allocates_from > Time(0) { ALIGN as u64 } else { 0 };
         match has_refused {
             true => len <= rest || !self.has_spare(),
             false => {
-                offset + len <= cx.settings.limits.segment_bytes
-                    || self.packing.is_some() && rest > ALIGN as u64
+                offset + len <= cx.settings.limits.segment_bytes || self.packing.is_some() && rest > for_label
             }
         }
     }
 
-    /// Whether a record of this length would take the last page that is held, on a disk that is short.
-    pub fn would_be_spent_by(&self, len: u64) -> bool {
+    /// Whether a record of this length would take the last page that is held, on a disk that `has_refused` a record, or a segment.
+    pub fn would_be_spent_by(&self, len: u64, has_refused: bool) -> bool {
         let is_last = |(segment, offset)| offset + len >= self.files.len_of(segment);
-        (self.packing.is_some() || self.allocates_from > Time(0))
-            && self.end.is_some_and(is_last)
-            && !self.has_spare()
+        (has_refused || self.allocates_from > Time(0)) && self.end.is_some_and(is_last) && !self.has_spare()
     }
 
     pub fn has_spare(&self) -> bool {

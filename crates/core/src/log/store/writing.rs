@@ -3,7 +3,7 @@
 //! The batches of a refused record wait in their queue, unacknowledged, as on a disk that hangs. They are tried one by one, in
 //! the room that the segments hold. If that fails too, only a label that frees a segment gets past them.
 //!
-//! Invariant: on a disk that is short, a record with batches leaves a page for such a label.
+//! Invariant: once the disk has refused room, a record with batches leaves a page for such a label.
 
 use super::FragmentStore;
 use super::record::{Address, Draft, Key, Label, Listing, RecordEntry};
@@ -90,7 +90,8 @@ impl FragmentStore {
                 (draft.with_opening(salt, start, self.label, closed.clone()), Some(closed))
             }
         };
-        let leaves_page = !batches.is_empty() && self.segments.would_be_spent_by(data.len() as u64);
+        let leaves_page =
+            !batches.is_empty() && self.segments.would_be_spent_by(data.len() as u64, has_refused);
         let (segment, offset) = self.segments.append(data.len() as u64);
         let keys = batches.iter().map(|&(key, _)| key).collect();
         let entry = RecordEntry { offset: offset + (data.len() - len) as u64, len: len as u32, keys };
