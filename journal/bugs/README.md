@@ -843,6 +843,9 @@ At e4d223f it was busy during the first two.
 | [3079](3079-get-prints-another-row.md) | `harbor get` prints another key's row | fixed |
 | [3080](3080-an-overwrite-spoils-a-groups-lag.md) | `--overwrite` spoils a group's lag | fixed |
 | [3081](3081-status-counts-one-store-as-two.md) | `status` counts one store as two | fixed |
+| [3100](3100-readers-that-catch-up-freeze-the-hub.md) | Readers of the feed that catch up freeze hub after hub | fixed |
+| [3101](3101-snapshot-of-a-set-ends-nodes.md) | `harbor changes --snapshot` of a 25 MiB set ends nodes | fixed |
+| [3102](3102-changes-stops-other-connections.md) | `CHANGES` for a large commit stops a node's other clients | fixed |
 | [3103](3103-read-only-pubsub-wipes-the-feed.md) | A read-only user's `PUBSUB` publishes, and so wipes the feed | fixed |
 | [3104](3104-pubsub-channels-freezes-the-port.md) | One `PUBSUB CHANNELS` stops every node's Redis port, or takes gigabytes | fixed |
 | [3105](3105-xread-swells-a-node.md) | One `XREAD` of a read-only user takes gigabytes | fixed |
@@ -854,8 +857,9 @@ At e4d223f it was busy during the first two.
 | [3111](3111-an-export-is-open-to-all.md) | A new export is open to all local users | fixed |
 | [3112](3112-an-import-prints-escape-sequences.md) | `import` prints a file's escape sequences to the terminal | fixed |
 | [3113](3113-reserved-names-reach-the-libraries.md) | A read-only subscriber hears Harbor's own messages, and `get` reaches another database | fixed |
+| [3114](3114-huge-prefix-hangs-a-guest.md) | A guest's scan with a huge prefix is never answered | fixed |
 | [3115](3115-python-aborts-at-exit-in-a-load.md) | Python aborts at exit if a daemon thread is in `load` | fixed |
-| [3130](3130-undeclared-body-starves.md) | An undeclared body does not begin while others keep coming | open |
+| [3130](3130-undeclared-body-starves.md) | An undeclared body does not begin while others keep coming | fixed |
 | [3131](3131-standstill-waits-for-a-snapshot.md) | While all snapshots are in use, one standstill stops every write | open |
 | [3132](3132-end-of-a-flush-waits-for-a-slow-body.md) | The end of a flush stops all writers behind the slowest transaction | open |
 | [3133](3133-held-up-wait-for-the-sentrys-keys.md) | After a hold-up, a node's transactions wait for the keys of one of them | open |
@@ -870,6 +874,7 @@ At e4d223f it was busy during the first two.
 | [3142](3142-ctrl-c-does-not-end-a-load.md) | Ctrl-C does not end a `load` for tens of seconds | fixed |
 | [3160](3160-restart-ends-workers.md) | A node's routine restart ends its RQ and Celery workers | fixed |
 | [3161](3161-ioredis-subscriber-stays-deaf.md) | After an outage, a stock ioredis subscriber is deaf for good | fixed |
+| [3162](3162-guests-reader-fails-with-its-hub.md) | A guest's subscriber or reader of the feed fails when its hub does | fixed |
 | [3163](3163-idle-subscriber-closed-for-others.md) | An idle subscriber is closed for messages that nobody listens to | fixed |
 | [3164](3164-blocked-subscriber-hears-nothing.md) | A RESP3 subscriber hears nothing while it waits in a pop | fixed |
 | [3165](3165-short-patterns-meet-the-limit.md) | 12,400 short patterns meet the limit of 32 MiB | fixed |
@@ -878,6 +883,9 @@ At e4d223f it was busy during the first two.
 | [3168](3168-damaged-changes-spoil-later-backups.md) | Damage in a file of changes spoils the states after later, intact full backups | fixed |
 | [3169](3169-restore-of-the-latest-cannot-be-repeated.md) | An interrupted restore of an archive's latest state cannot be run again | fixed |
 | [3170](3170-prefix-overwrite-hides-a-mixture.md) | `--overwrite --prefix` does not say that it has left a mixture | fixed |
+| [3171](3171-small-removal-is-a-gap-for-all.md) | An `LREM` of two items is a gap for every reader of every prefix | fixed |
+| [3172](3172-spread-feed-drops-changes-early.md) | With spread data the feed drops changes long before `--keep-mb` | open |
+| [3173](3173-feed-cannot-type-a-redis-entry.md) | The feed cannot read by type an entry that a Redis client added | fixed |
 | [3174](3174-prefix-snapshot-in-a-slow-loop.md) | Python's `snapshot_of` is lost in a slow loop | open |
 | [3175](3175-an-overwrite-stops-half-done.md) | `import --overwrite` stops half done, at every run | fixed |
 | [3176](3176-an-export-with-a-wide-bound-is-refused.md) | An export with a wide bound cannot be imported | fixed |
@@ -887,9 +895,9 @@ At e4d223f it was busy during the first two.
 | [3180](3180-two-patterns-list-every-database.md) | A script with two `KEYS` patterns fails for another database's keys | open |
 | [3181](3181-largest-value-in-a-flush.md) | During a flush, a value of the largest size is refused | open |
 | [3182](3182-forked-child-keeps-a-stores-locks.md) | A forked child keeps its parent's locks on a store | open |
-| [3183](3183-hub-expels-a-guest-that-scans.md) | A hub expels a sound guest that scans as a view ends | open |
+| [3183](3183-hub-expels-a-guest-that-scans.md) | A hub expels a sound guest that scans as a view ends | fixed |
 | [3184](3184-nineteen-nodes-take-what-sixteen-do.md) | Nineteen nodes take no more data than sixteen | open |
-| [3200](3200-backlog-loses-its-deadlines.md) | After a change of view, an overloaded cluster commits nothing for one deadline | open |
+| [3200](3200-backlog-loses-its-deadlines.md) | After a change of view, an overloaded cluster commits nothing for one deadline | fixed |
 | [3201](3201-large-tls-cluster-starts-slowly.md) | Under TLS a large cluster takes minutes to start | open |
 | [3202](3202-rolling-restart-on-noisy-machines.md) | On twelve noisy machines a rolling restart gave up 29% of its load | open |
 | [4000](4000-empty-epochs-fill-disks-that-cannot-be-trimmed.md) | Scans and small writes fill the disks while the log cannot be trimmed | fixed |
@@ -917,22 +925,29 @@ At e4d223f it was busy during the first two.
 | [4062](4062-skewed-hub-misdates-an-archives-edges.md) | One hub's wrong clock can misdate the edges of an archive | open |
 | [4063](4063-reader-within-carried-epochs.md) | A reader may miss that disks were put back, within a recovery's epochs | open |
 | [4080](4080-tryagain-ends-workers.md) | `TRYAGAIN` can end an RQ or Celery worker | open |
+| [4081](4081-stop-resets-a-closing-connection.md) | A stop cuts off popped items if a blocking pop waits behind them | fixed |
+| [4082](4082-stop-drops-a-subscribers-replies.md) | A stop drops the replies of a connection that has a subscription | fixed |
+| [4083](4083-write-behind-a-slow-unsubscribe.md) | A write behind a slow `UNSUBSCRIBE` runs after its client gave up | fixed |
 | [4100](4100-remove-all-leaves-entries.md) | `remove_all` leaves removed rows in the indexes | fixed |
 | [4101](4101-index-built-across-a-rename-lacks-rows.md) | An index that is built across a `RENAME` lacks rows | fixed |
 | [4102](4102-failed-body-leaks-an-expired-collection.md) | A body that is too large leaks a collection that it found expired | fixed |
-| [4110](4110-standstill-outlives-its-asker.md) | A standstill outlives the process or the view that it began in | open |
-| [4111](4111-missed-deadlines-keep-their-places.md) | In a rebuild, calls that have missed their deadlines keep their places | open |
+| [4110](4110-standstill-outlives-its-asker.md) | A standstill outlives the process or the view that it began in | fixed |
+| [4111](4111-missed-deadlines-keep-their-places.md) | In a rebuild, calls that have missed their deadlines keep their places | fixed |
 | [4112](4112-new-guest-waits-for-the-markers-shard.md) | A new guest can use no key while the marker's shard is rebuilt | open |
-| [4113](4113-reservations-pass-a-rebuild.md) | In a rebuild, an undeclared body keeps sound keys locked | open |
-| [4114](4114-long-rebuild-makes-all-unready.md) | Eight seconds into a rebuild, every node says that it is not ready | open |
+| [4113](4113-reservations-pass-a-rebuild.md) | In a rebuild, an undeclared body keeps sound keys locked | fixed |
+| [4114](4114-long-rebuild-makes-all-unready.md) | Eight seconds into a rebuild, every node says that it is not ready | fixed |
 | [4115](4115-standstill-waits-for-a-rebuild.md) | In a rebuild, one standstill stops every write until the end | open |
 | [4120](4120-a-pair-never-frees-its-stores.md) | A cluster that shrinks to two never frees its stores | fixed |
 | [4121](4121-restore-takes-a-backup-that-does-not-fit.md) | A restore takes a backup that is twice the memory limit | fixed |
 | [4122](4122-stopped-backup-leaves-every-write-kept.md) | Ctrl-C of a plain backup leaves the cluster keeping every write, and no command ends that | fixed |
+| [4123](4123-changes-waits-for-a-frozen-node.md) | One frozen node ends `harbor changes` with a gap | fixed |
+| [4124](4124-changes-loses-replaced-members.md) | `harbor changes` does not follow a change of members | fixed |
 | [4125](4125-prefix-restore-refuses-work-outside-it.md) | The restore of a prefix refuses some work outside the prefix | open |
 | [4126](4126-guests-abort-is-not-refused.md) | A guest's `abort_restore` is not refused, and reports a lost majority | fixed |
 | [4130](4130-skipped-default-beside-a-checked-part.md) | A Redis client can store a default that a Rust type skips, beside a part with code of its own | open |
 | [4131](4131-page-after-an-older-row-that-is-gone.md) | A page skips rows after an older row that has been removed or rewritten | open |
+| [4150](4150-swapped-watch-is-a-gap.md) | A watch that gives way to a longer or shorter one is a gap | fixed |
+| [4151](4151-empty-page-while-commits-wait.md) | A reader gets an empty page though commits wait for it | fixed |
 | [4170](4170-tokens-holder-waits-for-a-rebuild.md) | In a rebuild, the priority token's holder keeps its keys and the token | open |
 | [4200](4200-popped-item-goes-with-its-connection.md) | A popped item is lost with a connection that breaks before the reply | limit |
 | [4201](4201-guest-can-falsify-the-feed.md) | A guest that may write is trusted with more than its keys | open |

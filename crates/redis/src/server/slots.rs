@@ -2,7 +2,7 @@
 
 use harbor::internal::Strangers;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ struct Table {
     open: BTreeMap<u64, Arc<TcpStream>>,
     /// Those that have never logged in.
     anonymous: Strangers,
+    /// Those that only send what they owe. If such a socket were shut both ways, any input would reset it.
+    closing: BTreeSet<u64>,
 }
 
 /// One connection's. It is given up however the connection ends.
@@ -54,7 +56,9 @@ impl Slots {
 
     /// Lets each connection answer what it has read, and then end.
     pub fn stop_reading(&self) {
-        self.table.lock().open.values().for_each(|stream| drop(stream.shutdown(Shutdown::Read)));
+        let table = self.table.lock();
+        let reading = table.open.iter().filter(|(number, _)| !table.closing.contains(number));
+        reading.for_each(|(_, stream)| drop(stream.shutdown(Shutdown::Read)));
     }
 
     /// How long ago any connection last put data on the wire.
@@ -76,12 +80,18 @@ impl Slot {
     pub fn keep(&self) -> bool {
         self.slots.table.lock().anonymous.remove(self.number)
     }
+
+    /// From now on only its connection shuts its socket.
+    pub fn begin_closing(&self) {
+        self.slots.table.lock().closing.insert(self.number);
+    }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
         let mut table = self.slots.table.lock();
         table.open.remove(&self.number);
+        table.closing.remove(&self.number);
         table.anonymous.remove(self.number);
         self.slots.freed.notify_one();
     }

@@ -14,6 +14,8 @@
 //!
 //! `journal/abandoned-requests.md` has the reasons.
 
+mod busy_wait;
+
 use super::host::{Clock, Output};
 use super::{Service, Session};
 use event_listener::Event;

@@ -92,6 +92,21 @@ impl Session {
         self.subscriptions.inbox.deliver(self.protocol, out).await
     }
 
+    /// The same, while a request may come and wait. `arrived` says how much input the kernel has.
+    pub(crate) async fn deliver_beside_input(
+        &mut self,
+        out: &mut impl Output,
+        arrived: impl Fn() -> usize,
+    ) -> io::Result<()> {
+        if self.subscriptions.bytes == 0 {
+            return Ok(());
+        }
+        let wait = self.begin_busy_wait(out);
+        let delivered = or(self.deliver(out), wait.watch(&arrived)).await;
+        // With no request, the client has not been waiting.
+        delivered.inspect(|()| _ = out.has_input().then(|| wait.end(out)))
+    }
+
     /// For before it leaves any channel: writes every message that was acknowledged before the request in hand came.
     /// If those cannot be had, the connection must be closed.
     pub(super) async fn deliver_to_the_present(
@@ -102,12 +117,16 @@ impl Session {
             return Ok(Continue(()));
         }
         self.flush(out).await?;
-        match self.present().await {
-            Ok(present) if self.service.channels.has_relayed(present).await => {
-                self.deliver(out).await.map(Continue)
+        let wait = self.begin_busy_wait(out);
+        let deliver = async {
+            match self.present().await {
+                Ok(present) if self.service.channels.has_relayed(present).await => {
+                    self.deliver(out).await.map(Continue)
+                }
+                _ => Ok(Break(())),
             }
-            _ => Ok(Break(())),
-        }
+        };
+        or(deliver, wait.watch(|| 0)).await.inspect(|_| wait.end(out))
     }
 
     /// Waits until it has missed a message. The connection must then be closed.
@@ -136,6 +155,16 @@ impl Session {
 
     /// Answers a command on subscriptions, which nothing may precede.
     pub(super) async fn listen(
+        &mut self,
+        listening: Listening,
+        request: Request,
+        out: &mut impl Output,
+    ) -> io::Result<ControlFlow<()>> {
+        let wait = self.begin_busy_wait(out);
+        or(self.join_or_leave(listening, request, out), wait.watch(|| 0)).await.inspect(|_| wait.end(out))
+    }
+
+    async fn join_or_leave(
         &mut self,
         listening: Listening,
         request: Request,

@@ -128,3 +128,35 @@ fn a_worker_that_waits_on_a_cut_off_node_gets_no_error() {
     let reply = worker.reply();
     harbor_known_bugs::expect_failure(4080, "-TRYAGAIN", || assert_eq!(reply, "closed"));
 }
+
+/// The client has popped a megabyte or more, and reads only after the stop. It must get all, though it sends more.
+fn must_get_its_items_after_a_stop(before: &str, count: usize, behind: &str) {
+    let (cluster, item) = (Cluster::start(1), "x".repeat(1_000_000));
+    let server = harbor_redis::serve(&cluster.nodes[0]).unwrap();
+    let (mut client, mut witness) = (Client::connect(server.address()), cluster.client(0));
+    rustix::net::sockopt::set_socket_recv_buffer_size(client.0.get_ref(), 64 << 10).unwrap();
+    (0..count).for_each(|_| _ = client.call(&["RPUSH", "jobs", &item]));
+    before.lines().for_each(|line| _ = client.ask(line));
+    client.send(format!("RPOP jobs {count}\r\n{behind}").as_bytes());
+    eventually("it has popped", || witness.ask("EXISTS jobs") == ":0");
+    client.0.get_ref().peek(&mut [0]).unwrap();
+    cluster.nodes[0].shutdown().unwrap();
+    // The connection begins to close before the server stops reading, and that before the client goes on.
+    std::thread::sleep(Duration::from_millis(500));
+    let stop = std::thread::spawn(|| drop(server));
+    std::thread::sleep(Duration::from_millis(500));
+    client.send(b"ECHO ahoy\r\n");
+    assert!(client.reply().len() > count * item.len());
+    drop(client);
+    stop.join().unwrap();
+}
+
+#[test]
+fn bug_4081_a_stop_sends_the_popped_items_that_a_waiting_pop_follows() {
+    must_get_its_items_after_a_stop("", 1, "BLPOP more 0\r\n");
+}
+
+#[test]
+fn bug_4082_a_stop_sends_the_popped_items_of_a_subscriber() {
+    must_get_its_items_after_a_stop("HELLO 3\nSUBSCRIBE tides", 12, "");
+}

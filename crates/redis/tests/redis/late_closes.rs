@@ -98,3 +98,20 @@ fn bug_3139_a_cut_off_node_refuses_all_scripts_that_wait_to_list_together() {
     );
     assert!(began.elapsed().as_millis() < 6 * PATIENCE_MS, "{:?}", began.elapsed());
 }
+
+#[test]
+fn bug_4083_a_write_behind_a_slow_reset_is_withdrawn_when_its_client_gives_up() {
+    let cluster = Cluster::start(2);
+    let (mut client, mut other) = (cluster.client(0), cluster.client(1));
+    let patterns = (0..10_000).map(|number| format!("*:{number}:*"));
+    client.send(&encode(&Vec::from_iter(["PSUBSCRIBE".into()].into_iter().chain(patterns))));
+    (0..10_000).for_each(|_| _ = client.reply());
+    // It takes seconds to try every pattern on these.
+    other.pipeline(&vec![format!("PUBLISH {} 1", "c".repeat(60)); 9000]);
+    client.send(b"RESET\r\nINCR fees\r\n");
+    sleep(NOTICE);
+    client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    let replies = [client.reply(), client.reply()];
+    assert!(replies[0] == "+RESET" && replies[1].starts_with("-TRYAGAIN "), "{replies:?}");
+    assert_eq!(other.ask("EXISTS fees"), ":0");
+}
