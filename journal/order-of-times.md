@@ -27,11 +27,11 @@ It agrees with its rows, so its writers go on. Until it is built again, a unique
 | Option | Verdict |
 |---|---|
 | Refuse every query of a field that may hold times | All indexes of dates, and of strings beside `OtherFields`, would stop at the upgrade, though nearly all are right |
-| **Refuse a query that meets a value which belongs elsewhere** | In a bound, or in an entry that it found. Far dates lie apart, so it also reads the first entry that begins with a sign |
+| **Refuse a query that meets a value which belongs elsewhere** | In a bound, in the row that it goes on after, or in an entry that it found. Far dates lie apart, so it also reads the first entry that begins with a sign |
 
 That costs one more leaf for each range, and a parse of each entry, only while the index is in doubt.
 
-`build_indexes` adds a second index of the same name, which writers keep too. The transaction that makes it ready drops the first. If the rows have duplicates, it names them and leaves the first.
+`build_indexes` adds a second index of the same name, which writers keep too. The transaction that makes it ready drops the first. If the rows have duplicates, it names them and leaves the first. A build that is content with the first [drops an unfinished second](bugs/4134-killed-rebuild-refuses-rows-for-good.md).
 An index of dates, or of a hidden field, is so built again once, at the first `build_indexes` after the upgrade. A handle that knows of no time takes the mixed order as it is, so two programs do not rebuild in turns.
 
 ## Entries of rows that are gone

@@ -102,8 +102,10 @@ class Table(Keyed[K, R]):
         or_unchecked: bool = False,
     ) -> None:
         super().__init__(key)
-        types = {"keys": describe(keys, is_key=True), "rows": describe(rows)}
-        self._handle = _native.TableHandle(self.key, [*indexes], rising_keys, types)
+        indexes = [*indexes]
+        indexed = [path for index in indexes for path in index.fields]
+        types = {"keys": describe(keys, is_key=True), "rows": describe(rows, indexed=indexed)}
+        self._handle = _native.TableHandle(self.key, indexes, rising_keys, types)
         self._keys, self._values = KeyCodec(self.key, keys), Codec(self.key, rows, upgrade_from, or_unchecked)
 
     def get_all(self, tx: Tx, keys: Iterable[K]) -> list[R | None]:

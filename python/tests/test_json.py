@@ -204,6 +204,23 @@ def test_bug_3059_no_rule_of_a_model_can_be_broken(
     assert taken >= 3
 
 
+class Swapped(BaseModel, populate_by_name=True):
+    bay: int = Field(1, alias="row")
+    row: str = Field("A", alias="line")
+
+
+@pytest.mark.parametrize(
+    "kind, value", [(set[tuple[Any, ...]], [[[1]]]), (set[BySea], [{}]), (Swapped, {"row": 3})]
+)
+def test_bug_4137_a_value_that_its_model_could_not_read_is_refused(
+    parties: tuple[Harbor, Ask], kind: Any, value: Any
+) -> None:
+    guest, ask = parties
+    guest.build_indexes(Table("rows", int, create_model("Row", it=(kind | None, None))))
+    assert ask("TABLE.SET", "rows", "1", "{}") == ":1"
+    assert "only by a program" in ask("TABLE.SET", "rows", "1", json.dumps({"it": value}))
+
+
 def test_bug_3177_a_record_that_is_stored_as_a_string_is_still_one(parties: tuple[Harbor, Ask]) -> None:
     guest, ask = parties
     guest.share_type("berth:", Place | State | int)

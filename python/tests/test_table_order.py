@@ -7,13 +7,23 @@ from collections.abc import Callable
 from dataclasses import dataclass, make_dataclass, replace
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 from uuid import UUID
 
 import msgspec
 import pytest
 from conftest import Ask
-from pydantic import BaseModel, Field, RootModel, create_model
+from pydantic import (
+    AfterValidator,
+    BaseModel,
+    Field,
+    InstanceOf,
+    PlainSerializer,
+    PlainValidator,
+    RootModel,
+    SkipValidation,
+    create_model,
+)
 
 from harbor import Duplicate, Harbor, Index, Select, Table, TableError
 
@@ -55,8 +65,7 @@ def nestings(kind: Any) -> list[tuple[Any, str, Callable[[Any], Any]]]:
         (struct, "it.it", lambda it: struct(plain(it))),
         (union, "leg.it", lambda it: union(leg=rail(it=it))),
         (root, "it", lambda it: root(plain(it))),
-        # A string there is out of sight, and so would be taken for the time that it spells.
-        *[(chain, "next.it", lambda it: chain(it=it, next=chain(it=it)))] * (kind is not str),
+        (chain, "next.it", lambda it: chain(it=it, next=chain(it=it))),
     ]
 
 
@@ -109,6 +118,94 @@ def test_bug_3052_a_field_may_hold_times_among_other_values(node: Harbor) -> Non
         node.atomically(lambda tx: table.insert(tx, 5, Early(leg=Late(due=NOON.astimezone(athens)))))
     with pytest.raises(TypeError, match="cannot sort `leg.fee`"):
         Table("legs", int, Early, indexes=[Index("by", ["leg.fee"])])
+
+
+def must_see_fee_and_stamp(node: Harbor, rows: Any, within: str, make: Callable[[str], Any]) -> None:
+    """`fee` is a `Decimal`, and `stamp` a `str`, whatever it spells."""
+    with pytest.raises(TypeError, match=f"cannot sort `{within}fee`"):
+        Table("fees", int, rows, indexes=[Index("by", [f"{within}fee"])])
+    table = Table(f"stamps {id(rows)}", int, rows, indexes=[Index("by", [f"{within}stamp"], unique=True)])
+    stamps = "2030-01-31T01:00:00+08:00", "2030-01-30T17:00:00Z"
+    node.atomically(lambda tx: table.extend(tx, enumerate(map(make, stamps))))
+    assert node.atomically(table.by("by").prefix("2030-01-31").keys) == [0]
+
+
+def wide_model(name: str, fields: dict[str, Any]) -> Any:
+    model: Any = create_model
+    return model(name, **{field: (kind, ...) for field, kind in fields.items()})
+
+
+@pytest.mark.parametrize("record", [wide_model, lambda name, fields: make_dataclass(name, fields.items())])
+@pytest.mark.parametrize("width", [25, 110])
+def test_bug_4132_the_last_fields_of_a_wide_row_are_as_its_first(
+    parties: tuple[Harbor, Ask], record: Any, width: int
+) -> None:
+    (guest, ask), lines = parties, [f"line{it}" for it in range(width)]
+    party = record("Party", dict.fromkeys(lines, str | None))
+    bill = record("Bill", {"fee": Decimal, "stamp": str})
+    call = record("Call", {**dict.fromkeys("abcdefg", party), "bill": bill, "tier": int})
+
+    def make(stamp: str) -> Any:
+        others = dict.fromkeys("abcdefg", party(**dict.fromkeys(lines)))
+        return call(**others, bill=bill(fee=Decimal(1), stamp=stamp), tier=1)
+
+    must_see_fee_and_stamp(guest, call, "bill.", make)
+    row = json.loads(ask("TABLE.GET", f"stamps {id(call)}", "0"))
+    assert ask("TABLE.SET", f"stamps {id(call)}", "0", json.dumps({**row, "tier": 2})) == ":0"
+
+
+def test_models_that_all_hold_each_other_are_described_only_as_far_as_needed(node: Harbor) -> None:
+    model: Any = create_model
+    links = {f"to{it}": (f"Link{it} | None", None) for it in range(12)}
+    models = {
+        f"Link{it}": model(f"Link{it}", **links, fee=(Decimal, Decimal(1)), stamp=(str, ""))
+        for it in range(12)
+    }
+    for it in models.values():
+        it.model_rebuild(_types_namespace=models)
+    first, last = models["Link0"], models["Link11"]
+    must_see_fee_and_stamp(node, first, "to11.to11.", lambda it: first(to11=last(to11=last(stamp=it))))
+
+
+def same(value: Any) -> Any:
+    return value
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        [PlainValidator(same)],
+        [PlainValidator(same), PlainSerializer(same)],
+        [PlainSerializer(same), PlainValidator(same)],
+        [AfterValidator(same), Field(pattern=".")],
+        [SkipValidation],
+        [SkipValidation, PlainSerializer(same)],
+        [InstanceOf()],  # type: ignore[type-arg]
+    ],
+)
+def test_bug_4133_a_field_is_what_its_annotation_says_whatever_validates_it(
+    node: Harbor, rules: list[Any]
+) -> None:
+    annotated: Any = Annotated
+    fee, stamp = (annotated[(it, *rules)] for it in (Decimal, str))
+    bill = wide_model("Bill", {"fee": fee | None, "stamp": stamp})
+    must_see_fee_and_stamp(node, bill, "", lambda it: bill(fee=None, stamp=it))
+    plain = make_dataclass("Plain", [("fee", list[fee]), ("stamp", stamp)])  # type: ignore[valid-type]
+    call = wide_model("Call", {"bill": plain})
+    must_see_fee_and_stamp(node, call, "bill.", lambda it: call(bill={"fee": [], "stamp": it}))
+
+
+class Tide(BaseModel):
+    at: Annotated[datetime, PlainSerializer(datetime.timestamp, return_type=float)]
+    fee: Decimal | int = 0
+
+
+def test_bug_4136_a_models_numbers_are_sorted_and_written_as_numbers(parties: tuple[Harbor, Ask]) -> None:
+    (guest, ask), tides = parties, Table("tides", int, Tide, indexes=[Index("by", ["at"])])
+    guest.load(tides, [(hour, Tide(at=NOON - timedelta(hours=hour))) for hour in range(3)])
+    assert guest.atomically(tides.by("by").range(NOON.timestamp() - 3600).keys) == [1, 0]
+    assert ask("TABLE.SET", "tides", "0", json.dumps({"at": NOON.timestamp(), "fee": 2})) == ":0"
+    assert guest.atomically(lambda tx: tides.get(tx, 0)) == Tide(at=NOON, fee=2)
 
 
 def test_bug_3056_a_bound_that_no_key_could_have_is_refused(parties: tuple[Harbor, Ask]) -> None:

@@ -12,6 +12,7 @@ use crate::tree::parts::{Parts, malformed};
 use crate::tree::range::Direction;
 use crate::tree::schema::{PREFIX_BYTES, StoredIndex};
 use crate::tree::spans::Spans;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 impl RawTable<'_> {
@@ -61,8 +62,14 @@ impl RawTable<'_> {
         if let Some(value) = selection.equal.get(at) {
             return is_misplaced(&sought(at, value, Sought::Equal)?);
         }
+        let after = selection.after.as_ref().map(|(key, row)| self.schema.entry(stored, key, row));
+        let after = after.transpose().map_err(|problem| self.refusal(problem))?;
+        let after = after.as_ref().map(|(entry, _)| split_before(entry, at)).transpose()?;
+        if after.map_or(Ok(false), |(_, value)| is_misplaced(value))? {
+            return Ok(true);
+        }
         // What lies before that field, in the entries of which the query may have read only some.
-        let mut group = None;
+        let mut groups = BTreeSet::from_iter(after.map(|(group, _)| group.to_vec()));
         if at == selection.equal.len() {
             for bound in [&selection.from, &selection.to] {
                 if let Bound::Included(value) | Bound::Excluded(value) = bound
@@ -73,16 +80,16 @@ impl RawTable<'_> {
             }
             let equal =
                 selection.equal.iter().enumerate().map(|(at, value)| sought(at, value, Sought::Equal));
-            group = Some(equal.collect::<Result<Vec<_>>>()?.concat());
+            groups.insert(equal.collect::<Result<Vec<_>>>()?.concat());
         } else if let Some((last, _)) = found.last().filter(|_| found.len() == selection.limit) {
-            group = Some(split_before(last, at)?.0.to_vec());
+            groups.insert(split_before(last, at)?.0.to_vec());
         }
         // Dates of far years lie apart from all others, so that a range may miss them.
         let mut apart = Vec::new();
-        if let Some(group) = group {
+        for group in groups {
             let [start, end] = SIGNED_TEXT.map(|edge| [&group[..], &edge].concat());
             let spans = Spans::new(self.schema.prefixes(Some(stored)), (&start, &end), Direction::Forward, 1);
-            apart = spans.read(&self.tree.0, parts)?;
+            apart.extend(spans.read(&self.tree.0, parts)?);
         }
         for (entry, _) in found.iter().chain(&apart) {
             if is_misplaced(split_before(entry, at)?.1)? {

@@ -419,6 +419,33 @@ fn an_index_is_built_again_beside_itself_while_others_write() {
 }
 
 #[test]
+fn bug_4134_a_build_drops_a_replacement_that_another_left_unfinished() {
+    let (owner, berth) = (Index::new("by", ["owner"]), Index::new("by", ["berth"]));
+    for (older, newer) in [(owner.clone(), owner.time("owner")), (berth.clone().optional(), berth)] {
+        let mut world = World::with_indexes([older.clone()]);
+        world.write(0, &stored([(1, Some(row(1)))])).unwrap();
+        world.declared.indexes = vec![newer];
+        let begun = world.run(0, |table, parts| table.begin_backfill(parts)).unwrap().unwrap();
+        world.declared.indexes = vec![older];
+        assert!(world.run(0, |table, parts| table.begin_backfill(parts)).unwrap().is_none());
+        world.write(0, &stored([(1, Some(row(3))), (2, Some(row(2)))])).unwrap();
+        assert!(world.run(0, |table, parts| table.next_page(parts, &begun, 1)).unwrap().is_none());
+        assert_eq!(world.select(0, &Selection::of(Some("by".into()))).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn bug_4135_an_index_in_the_order_of_text_refuses_a_page_after_a_time() {
+    let mut world = World::with_indexes([Index::new("by", ["owner"])]);
+    let [first, second] = ["00", "00.5"].map(|it| Row { owner: format!("2030-01-31T12:00:{it}Z"), ..row(0) });
+    let after = Some((stored_key(1), stored_row(&first)));
+    world.write(0, &stored([(1, Some(first)), (2, Some(second))])).unwrap();
+    world.declared.indexes = vec![Index::new("by", ["owner"]).time("owner")];
+    let page = world.select(0, &Selection { after, ..Selection::of(Some("by".into())) });
+    assert!(page.unwrap_err().to_string().contains("as text"));
+}
+
+#[test]
 fn entries_that_removed_rows_have_left_behind_give_no_wrong_row_and_can_be_taken_out() {
     let mut world = World::filled(100);
     for key in [2, 4] {

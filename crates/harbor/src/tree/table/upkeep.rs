@@ -51,7 +51,12 @@ impl RawTable<'_> {
                 return Ok(Some(self.backfill_of(stored)));
             }
         }
-        Ok(None)
+        // Another program began these, to replace what this one declares, and may be gone. If not, it begins again.
+        // Only a build's last step drops them, so two builds cannot undo each other for ever.
+        let declared = self.declared;
+        let is_rival =
+            |it: &StoredIndex| it.state == IndexState::Building && declared.index(&it.index.name).is_some();
+        self.change_indexes(is_rival, |it| it.state = IndexState::Dropped).map(|()| None)
     }
 
     /// The first index that a load may have left unfinished.
