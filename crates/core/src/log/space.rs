@@ -265,6 +265,7 @@ impl Needs {
             cramped: is_cramped.into(),
             most_free: if is_cramped { pages(free) } else { 0 },
             least_free: pages(for_step),
+            least_free_unless_full: if is_full { u32::MAX } else { pages(for_step) },
             least_capacity: pages(capacity),
             outgrown: is_outgrown.into(),
             full: is_full.into(),
@@ -296,6 +297,7 @@ impl Shortage {
     /// It stores nothing, so it sets no pace for the others.
     pub(super) const OF_SPENT_DISK: Shortage = Shortage {
         least_free: u32::MAX,
+        least_free_unless_full: u32::MAX,
         least_capacity: u32::MAX,
         cramped: 0,
         most_free: 0,
@@ -309,6 +311,7 @@ impl Shortage {
     pub(super) fn and(self, other: Shortage) -> Shortage {
         Shortage {
             least_free: self.least_free.min(other.least_free),
+            least_free_unless_full: self.least_free_unless_full.min(other.least_free_unless_full),
             least_capacity: self.least_capacity.min(other.least_capacity),
             cramped: self.cramped.saturating_add(other.cramped),
             most_free: self.most_free.max(other.most_free),
@@ -345,6 +348,15 @@ impl CellState {
 
     fn are_needed(self, short: u16, members: usize) -> bool {
         short > 0 && 2 * usize::from(self.answering.saturating_sub(short)) <= members
+    }
+
+    /// What a checkpoint's step may take. While writes go on without the members that are full, so must trimming, or
+    /// their lack of room would fill the others' disks.
+    pub(super) fn room_for_step(self, members: usize) -> u64 {
+        match self.shortage.filter(|it| !self.are_needed(it.full, members)) {
+            Some(shortage) => bytes_in(shortage.least_free_unless_full),
+            None => self.least_room(),
+        }
     }
 
     pub(super) fn least_room(self) -> u64 {

@@ -275,7 +275,7 @@ impl LogWriter {
         if cluster.in_stores > 0 && cluster.shortage.is_some_and(|it| it.tight > 0) {
             self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
         }
-        let (step, is_blocked) = self.home.plan_step(cx, view, replicas, store, cluster, needs);
+        let (step, is_blocked) = self.home.plan_step(cx, view, replicas, store, &self.fanout, needs);
         let is_bloated = |log_bytes| checkpoint::is_bloated(log_bytes, needs, cluster.shortage);
         let is_overdue =
             is_bloated(log_bytes) || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();

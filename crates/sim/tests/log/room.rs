@@ -475,3 +475,23 @@ fn a_rewrite_leaves_out_a_member_that_comes_very_late_and_lacks_room() {
     assert!(!story.happens_within(ms(10_000), |story| !story.has_had_room(late)), "its disk has filled");
     assert!(story.serves_newest(late));
 }
+
+#[test]
+fn bug_4006_one_full_disk_does_not_fill_the_others() {
+    for full in STAYERS {
+        let mut story = filled(Setup::new(3).with(|settings| settings.spread_from = COPY / 2));
+        story.run_for(ms(20_000));
+        STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(4 * COPY)));
+        let others = Vec::from_iter(STAYERS.into_iter().filter(|&node| node != full));
+        for turn in 0..15 * OBJECTS {
+            // Another program takes whatever that node frees.
+            if turn % 10 == 0 {
+                leave_free(&mut story, full, SEGMENT / 4);
+            }
+            let overwrite = txn().padded_to(VALUE_BYTES as usize).add(&format!("stack{}", turn % 8), 1);
+            let ticket = story.submit(others[0], overwrite);
+            assert_eq!(story.wait_for(ticket).outcome, Outcome::Committed, "write {turn}, with {full} full");
+            assert!(others.iter().all(|&node| story.has_had_room(node)), "write {turn}, with {full} full");
+        }
+    }
+}

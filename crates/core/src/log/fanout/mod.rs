@@ -109,7 +109,7 @@ impl Fanout {
         self.progress.map(|progress| Progress { durable: self.quorum.durable, ..progress })
     }
 
-    fn log_start(&self) -> Epoch {
+    pub fn log_start(&self) -> Epoch {
         self.progress.map_or(Epoch(0), |progress| progress.log_start)
     }
 

@@ -204,6 +204,12 @@ impl TableWalk {
     }
 }
 
+/// The start that a home plans from. That of its own disk stands still while the disk is full.
+pub(super) fn log_start(store: &FragmentStore, fanout: &Fanout) -> Epoch {
+    let own = store.synced_progress().log_start;
+    if store.is_full_since().is_some() { own.max(fanout.log_start()) } else { own }
+}
+
 impl TrimTarget {
     /// A home is a member too, so its own disk is one measure. What it has sent to the members is the other.
     pub fn update(
@@ -225,7 +231,7 @@ impl TrimTarget {
         self.logged = ledger.logged;
         self.needed = cluster.needs.unwrap_or_default().max(self.wanted_start);
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
-        let log_start = store.synced_progress().log_start;
+        let log_start = log_start(store, fanout);
         if self.excess > 0.0 && self.chosen_at != Some(log_start) {
             self.chosen_at = Some(log_start);
             let over = |log_bytes: u64| (log_bytes as f64 - 0.875 * budget) as u64;

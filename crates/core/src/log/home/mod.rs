@@ -15,9 +15,7 @@ use super::space::Needs;
 use super::store::FragmentStore;
 use super::{block, standby};
 use crate::context::Context;
-use crate::types::messages::{
-    CellFragments, CellState, CheckpointEntry, Plan, ShardUpdate, TrimStep, Writes,
-};
+use crate::types::messages::{CellFragments, CheckpointEntry, Plan, ShardUpdate, TrimStep, Writes};
 use crate::types::recovery_point::{ViewTag, before};
 use crate::types::view::View;
 use crate::types::{Epoch, Value};
@@ -197,15 +195,17 @@ impl Home {
         view: &View,
         replicas: &Replicas,
         store: &FragmentStore,
-        cluster: CellState,
+        fanout: &Fanout,
         needs: Needs,
     ) -> (Option<TrimStep>, bool) {
-        let (room, log_start) = (cluster.least_room(), store.synced_progress().log_start);
+        let cluster = fanout.cluster();
+        let (room, log_start) =
+            (cluster.room_for_step(view.members.len()), checkpoint::log_start(store, fanout));
         let tables = self.logs.iter().map(|log| own_table(view, replicas, log.shard));
         let offer = self.step.renew(
             view,
             tables.filter(|table| table.is_complete()),
-            store,
+            (store, log_start),
             (room, cx.settings.limits.segment_bytes),
         );
         let least = cluster.step.into_iter().chain(offer).map(TrimStep::least_bytes).max().unwrap_or(0);

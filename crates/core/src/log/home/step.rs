@@ -32,7 +32,7 @@ impl StepOffer {
         &mut self,
         view: &View,
         tables: impl Iterator<Item = &'a Replica> + Clone,
-        store: &FragmentStore,
+        (store, log_start): (&FragmentStore, Epoch),
         (room, segment_bytes): (u64, u64),
     ) -> Option<TrimStep> {
         let (count, table_bytes) =
@@ -43,7 +43,7 @@ impl StepOffer {
             self.0 = None;
             return None;
         }
-        let basis = Basis { log_start: store.synced_progress().log_start, room, table_bytes };
+        let basis = Basis { log_start, room, table_bytes };
         let old = self.0.filter(|(old, _)| old.log_start == basis.log_start);
         // A step takes a third of the room, or twice that. So if less than a quarter is left, it was measured wrongly.
         if old.is_some_and(|(old, _)| room >= old.room / 4 && table_bytes >= old.table_bytes / 8 * 7) {

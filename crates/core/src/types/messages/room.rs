@@ -34,6 +34,8 @@ pub(crate) struct Shortage {
     /// The fewest pages that one can still store, and the fewest that its log can have in all.
     pub least_free: u32,
     pub least_capacity: u32,
+    /// As `least_free`, among those that are not `full`.
+    pub least_free_unless_full: u32,
     /// How many could not take all that the members' budgets allow, and the most pages that one of those can store.
     pub cramped: u16,
     pub most_free: u32,
