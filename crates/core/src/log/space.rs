@@ -233,7 +233,7 @@ impl Needs {
         // Members share a store's segments, so each needs no spare ones. Whatever the log grows by is written as zeros first.
         let most =
             if self.is_in_store { least.max(LOG_GROWTH * self.share) } else { self.log_of(LOG_GROWTH) };
-        (capacity - 4.0 * self.reserve() - self.debt).clamp(least - self.debt, most)
+        (capacity - self.beyond_budget() - self.debt).clamp(least - self.debt, most)
     }
 
     /// Whether even a member that needs a checkpoint must wait until k has risen again, since that would fill the disks.
@@ -285,6 +285,11 @@ impl Needs {
 
     fn log_of(self, growth: f64) -> f64 {
         growth * self.share + 2.0 * self.segment
+    }
+
+    /// What a log within its budget leaves free.
+    pub fn beyond_budget(self) -> f64 {
+        4.0 * self.reserve()
     }
 
     /// For a checkpoint's next step, and for the writes that are on their way as a refusal begins.

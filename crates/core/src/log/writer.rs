@@ -272,7 +272,9 @@ impl LogWriter {
         let needs = self.fanout.needs(cx, self.fanout.table_bytes().unwrap_or_else(guess));
         let cluster = self.fanout.cluster();
         // Each earlier tenure keeps a whole segment, however little of the log is in it.
-        if cluster.in_stores > 0 && cluster.shortage.is_some_and(|it| it.tight > 0) {
+        // A few more views would take what is left, so those go once the room that the budget leaves is touched.
+        let is_tight = cluster.shortage.is_some_and(|it| it.tight > 0);
+        if cluster.in_stores > 0 && (is_tight || (cluster.least_room() as f64) < needs.beyond_budget()) {
             self.home.trim.wanted_start = self.home.trim.wanted_start.max(self.first_epoch);
         }
         let (step, is_blocked) = self.home.plan_step(cx, view, replicas, store, &self.fanout, needs);

@@ -1,4 +1,4 @@
-# 4003. A full disk can still stop a node that copies on write, or hold writes up
+# 4007. A full disk can still stop a node that copies on write, or hold writes up
 
 **Status:** open
 
