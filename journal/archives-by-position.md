@@ -23,8 +23,21 @@ That leaves the last file, whose loss looks like a [copy](bugs/3167-copy-of-a-ru
 Format 31 named a full backup at once. So where its newest is ahead of the changes, either the follower was killed just then, or a file is lost. Nothing tells which. The restore takes the backup, and says so.
 
 ## Which full backup a time needs
-The first commit that is dated after the time decides, and each file's first sector has its latest date, so only one file is read to find it. A full backup's own date counts only where no commit lies between it and the time. The hub now gives that date, and that of the present.
+The first commit that is dated after the time decides, and each file's first sector has its latest date and its earliest, so few files are read to find it. A full backup's own date counts only where no commit lies between it and the time. The hub now gives that date, and that of the present.
 **What is left:** among several hubs, one with a wrong clock may date the very start or end of a run. Only a time that no commit of that run lies beyond is judged by that. A position never is.
+
+## When dates contradict each other
+A commit may be dated before an earlier one. Up to 5 s that is taken for the usual difference between hubs. Beyond that a clock was wrong, and a time may have two readings ([4064](bugs/4064-fast-clock-spoils-later-times.md)).
+
+| Option | Verdict |
+|---|---|
+| The first reading | One fast date spoils every time up to it |
+| The last, or that after the last full backup dated before the time | One slow date gives a state with the bad job |
+| Refuse | It is safe, but a clock that was a year off costs a year of times |
+| **Ask the follower's clock, and else refuse** | Each page says when it was fetched. A date is overruled only if both that and a later date contradict it, and it prevails only if that agrees with it |
+
+A follower that shares the wrong clock decides nothing, so then the time is refused, with both positions.
+**What is left:** in that case, if no later commit is dated before the time, the state lacks the misdated commits.
 
 ## Which full backups count for `--keep`
 | Option | Verdict |
@@ -43,6 +56,7 @@ The first commit that is dated after the time decides, and each file's first sec
 | **A name for each cold start, in Raft's state** | Disks cannot be put back without one. It keeps the last 256, at about 8 bytes each |
 
 The name is the last part of the text, so texts still sort. A position from before format 32 has none, and is good for the epochs from before the upgrade.
+The hub tells a follower the last position before each cold start, and the page that passes it records that. So a restore judges a position as the feed does. The last position that the follower had seen would not do: it may have been down.
 A follower that is told of another history ends, and asks for a new directory. To begin afresh in the old one would put two histories in one order of names.
 
 **What is left:** a start's first epoch is the one after those that its recovery carried over. If a copy was taken in the midst of a change of view or of members, those few epochs may differ from the abandoned ones. A reader that had stopped within just those is not told.

@@ -115,6 +115,8 @@ pub enum FeedPage {
         next: FeedPosition,
         /// When the hub answered, by the clock that dates its commits.
         date: i64,
+        /// The last position before each cold start. Only a reader of patches who asks for the present is told.
+        stops: Vec<FeedPosition>,
     },
     Refused(FeedRefusal),
 }
@@ -212,6 +214,12 @@ impl Feed {
 
     fn since(&self, prefix: &[u8]) -> Option<Epoch> {
         self.since.iter().filter(|(covered, _)| prefix.starts_with(covered)).map(|&(_, epoch)| epoch).min()
+    }
+
+    /// The last position before each cold start that is still known, oldest first. `opening` is the view's first epoch.
+    pub(crate) fn stops(&self, opening: Epoch) -> Vec<FeedPosition> {
+        let lasts = self.starts.first_epochs(opening).filter_map(|first| first.0.checked_sub(1));
+        lasts.map(|last| self.end_of(Epoch(last), opening)).collect()
     }
 
     /// `opening` is the view's first epoch, or any later one up to this.

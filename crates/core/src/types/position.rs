@@ -19,6 +19,8 @@ pub struct FeedPosition {
     /// All earlier epochs are behind it, and so many commits of this one.
     pub(crate) epoch: Epoch,
     pub(crate) commits: u32,
+    /// A program may have stored a position from before it had one.
+    #[serde(default)]
     pub(crate) start: u32,
 }
 
@@ -56,6 +58,10 @@ impl Starts {
             .filter(|_| epoch >= opening)
             .or(earlier.last().map(|&(_, name)| name))
             .unwrap_or(NAMELESS)
+    }
+
+    pub fn first_epochs(&self, opening: Epoch) -> impl Iterator<Item = Epoch> {
+        self.opened.iter().map(|&(first, _)| first).chain(self.opening.map(|_| opening))
     }
 
     /// Whether this history has been at a position that is not ahead of it. `None` if it no longer knows.

@@ -40,10 +40,13 @@ impl Excerpt {
 
     /// All of the state at that point.
     pub fn of_archive(archive: &Archive, point: RestorePoint) -> Result<Excerpt> {
-        let mut state = Excerpt::written_by(|sink| archive.write_state(point, sink).map(drop))?;
-        state.subject.latest =
-            state.milestone.map(|it| it.position).filter(|_| point == RestorePoint::Latest);
-        Ok(state)
+        // The file leaves the milestone out. That may be a full backup's, and a new one must not change the state's id.
+        let mut milestone = None;
+        let mut state = Excerpt::written_by(|sink| {
+            archive.write_state(point, |_| None, sink).map(|it| milestone = Some(it))
+        })?;
+        state.subject.latest = milestone.map(|it| it.position).filter(|_| point == RestorePoint::Latest);
+        Ok(Excerpt { milestone, ..state })
     }
 
     /// Only the keys of database 0 that begin with `prefix`. It has no tokens and no scripts.

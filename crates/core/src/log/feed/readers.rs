@@ -125,7 +125,8 @@ impl Readers {
             (_, None) => {
                 let present = view.feed.end_of(open, at.opening);
                 self.presents.insert(reader.asker, present);
-                page(cx, Vec::new(), present)
+                let stops = matches!(reader.topic, FeedTopic::Patches).then(|| view.feed.stops(at.opening));
+                page(cx, Vec::new(), present, stops.unwrap_or_default())
             }
             (_, Some(after))
                 if after.era != view.feed.era || after.epoch > open || has_been_at == Some(false) =>
@@ -353,7 +354,7 @@ impl Readers {
 
 impl OpenQuestion {
     fn answer(self, cx: &mut Context, commits: Vec<NotedCommit>) {
-        let page = page(cx, commits, self.next);
+        let page = page(cx, commits, self.next, Vec::new());
         self.reader.answer(cx, page);
     }
 }
@@ -365,8 +366,8 @@ impl FeedReader {
     }
 }
 
-fn page(cx: &Context, commits: Vec<NotedCommit>, next: FeedPosition) -> FeedPage {
-    FeedPage::Commits { commits, next, date: (cx.settings.appraiser.date)() }
+fn page(cx: &Context, commits: Vec<NotedCommit>, next: FeedPosition, stops: Vec<FeedPosition>) -> FeedPage {
+    FeedPage::Commits { commits, next, date: (cx.settings.appraiser.date)(), stops }
 }
 
 fn next_round(cx: &Context) -> Time {

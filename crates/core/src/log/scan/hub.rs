@@ -173,7 +173,7 @@ impl Walks {
         let Some(snapshot_id) = read.snapshot_id else { return Some(page) };
         let snapshot = self.snapshots.get_mut(&snapshot_id).filter(|snapshot| snapshot.next == read.start)?;
         let (next, date) = (view.feed.end_of(snapshot.epoch, snapshot.epoch), (cx.settings.appraiser.date)());
-        page.feed = Some(Box::new(FeedPage::Commits { commits: Vec::new(), next, date }));
+        page.feed = Some(Box::new(FeedPage::Commits { commits: Vec::new(), next, date, stops: Vec::new() }));
         match &mut page.cursor {
             Some(cursor) => {
                 (snapshot.next, snapshot.pages) = (ObjectId(*cursor), snapshot.pages.wrapping_add(1));

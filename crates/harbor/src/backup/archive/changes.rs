@@ -11,6 +11,7 @@ use super::FIRST_FORMAT;
 use crate::backup::draft::Draft;
 use crate::backup::format::{Milestone, run_on};
 use crate::backup::format_31::{ChangesHead31, NotedCommit31};
+use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use crate::feed::Position;
 use harbor_core::Format;
@@ -35,6 +36,8 @@ pub(super) struct ChangesHead {
     pub reached: Milestone,
     /// The position of its last commit, and the latest date of any.
     pub newest: Option<Milestone>,
+    /// None of its commits is dated before this.
+    pub earliest_date: i64,
     /// By which the cluster gives keys their ids. Patches name only those.
     pub id_keys: [[u8; 16]; 2],
     /// Of the pages that count, and of the last of them.
@@ -56,6 +59,10 @@ pub(super) struct ChangesPage {
     /// No earlier page has a commit after this.
     pub earlier_end: Position,
     pub commits: Vec<NotedCommit>,
+    /// The last position before each cold start that has come since the page before.
+    pub stops: Vec<Position>,
+    /// By the follower's clock, all its commits were logged before this Unix time.
+    pub fetched: i64,
 }
 
 /// The one that a follower adds to.
@@ -79,6 +86,7 @@ impl ChangesFile {
             reached: start,
             id_keys,
             newest: None,
+            earliest_date: i64::MAX,
             bytes: 0,
             checksum: 0,
             first_format: None,
@@ -107,13 +115,22 @@ impl ChangesFile {
     }
 
     /// Returns once they are on the disk.
-    pub fn append(&mut self, commits: Vec<NotedCommit>, reached: Milestone) -> Result<()> {
+    pub fn append(
+        &mut self,
+        commits: Vec<NotedCommit>,
+        stops: Vec<Position>,
+        reached: Milestone,
+    ) -> Result<()> {
         let mut head = ChangesHead { reached, ..self.head };
-        if let Some(last) = commits.last() {
-            let dates = commits.iter().map(|commit| commit.date).chain(head.newest.map(|it| it.unix_millis));
-            let newest = Milestone { position: last.position, unix_millis: dates.fold(last.date, i64::max) };
-            let earlier_end = head.newest.replace(newest).map_or(head.from, |earlier| earlier.position);
-            let payload = postcard::to_stdvec(&ChangesPage { earlier_end, commits }).expect("a vector grows");
+        let earlier_end = head.newest.map_or(head.from, |earlier| earlier.position);
+        for &NotedCommit { position, date, .. } in &commits {
+            let unix_millis = head.newest.map_or(date, |earlier| earlier.unix_millis.max(date));
+            head.newest = Some(Milestone { position, unix_millis });
+            head.earliest_date = head.earliest_date.min(date);
+        }
+        if !commits.is_empty() || !stops.is_empty() {
+            let page = ChangesPage { earlier_end, commits, stops, fetched: unix_millis() };
+            let payload = postcard::to_stdvec(&page).expect("a vector grows");
             head.checksum = run_on(head.checksum, &payload);
             let page =
                 [&(payload.len() as u32).to_le_bytes(), &head.checksum.to_le_bytes(), &payload[..]].concat();
@@ -206,7 +223,12 @@ pub(super) fn pages(
 fn decode_31(page: &[u8]) -> Option<ChangesPage> {
     let commits = postcard::from_bytes::<Vec<NotedCommit31>>(page).ok()?;
     let commits = Vec::from_iter(commits.into_iter().map(NotedCommit::from));
-    Some(ChangesPage { earlier_end: commits.first()?.position, commits })
+    Some(ChangesPage {
+        earlier_end: commits.first()?.position,
+        commits,
+        stops: Vec::new(),
+        fetched: i64::MAX,
+    })
 }
 
 impl From<ChangesHead31> for ChangesHead {
@@ -214,7 +236,17 @@ impl From<ChangesHead31> for ChangesHead {
         let ChangesHead31 { since, from, reached, id_keys, bytes, checksum, is_continued } = old;
         let (since, from, reached) = (since.into(), from.into(), reached.into());
         let first_format = Some(FirstFormat { is_continued });
-        ChangesHead { since, from, reached, newest: None, id_keys, bytes, checksum, first_format }
+        ChangesHead {
+            since,
+            from,
+            reached,
+            newest: None,
+            earliest_date: i64::MIN,
+            id_keys,
+            bytes,
+            checksum,
+            first_format,
+        }
     }
 }
 
@@ -240,7 +272,7 @@ mod tests {
     fn add(file: &mut ChangesFile, epoch: u8) {
         let commit =
             NotedCommit { position: at(epoch).position, date: epoch.into(), notes: [epoch; 9][..].into() };
-        file.append(vec![commit], at(epoch)).unwrap()
+        file.append(vec![commit], Vec::new(), at(epoch)).unwrap()
     }
 
     fn dates(path: &Path) -> Result<Vec<i64>> {

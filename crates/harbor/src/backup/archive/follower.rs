@@ -5,7 +5,7 @@
 use super::changes::ChangesFile;
 use super::followed::{Followed, LARGE_PAGE_BYTES, PAGE_INTERVAL, PatchPage, RETRY_PAUSE};
 use super::schedule::{Following, Schedule};
-use super::{Archive, CHANGES, ENDED, FULL, instalments};
+use super::{Archive, CHANGES, ENDED, FULL, descends_from, instalments};
 use crate::backup::file::{Contents, milestone_of};
 use crate::backup::format::Milestone;
 use crate::error::{Error, Result};
@@ -59,6 +59,9 @@ pub(crate) fn follow(
 ) -> Result<()> {
     let _lock = lock(dir)?;
     let archive = Archive::open(dir)?;
+    if let Some(run) = archive.half_named {
+        fs::remove_file(archive.path(run, CHANGES)).map_err(cannot_change(dir))?;
+    }
     let file = archive.changes.last().map(|&from| ChangesFile::resume(archive.path(from, CHANGES), from));
     let (file, last_full) = (file.transpose()?, archive.fulls.last().copied());
     if let (Some(known), FeedPage::Commits { next, .. }) = (archive.changes.last(), cluster.page(None)?.page)
@@ -144,12 +147,13 @@ impl Follower<'_> {
                 return Err(put_back(&Archive::open(self.dir)?, reached));
             }
         };
+        let stops = self.stops_between(file.head().reached.position, reached.position)?;
         let passed = self.goal.take_if(|goal| goal.position <= reached.position);
         reached.unix_millis = passed.map_or(reached.unix_millis, |goal| goal.unix_millis);
         let file = self.file.as_mut().expect("it has begun");
         let before = file.bytes();
         if reached != file.head().reached {
-            file.append(commits, reached)?;
+            file.append(commits, stops, reached)?;
         }
         let bytes = file.bytes();
         if bytes >= FILE_BYTES && self.has_full_backup() {
@@ -158,6 +162,20 @@ impl Follower<'_> {
             std::thread::sleep(PAGE_INTERVAL.saturating_sub(began.elapsed()));
         }
         Ok(FollowingNews::Followed(reached.position))
+    }
+
+    /// The last position before each cold start between the two.
+    fn stops_between(&self, from: Position, to: Position) -> Result<Vec<Position>> {
+        if from.is_of_same_start(to) {
+            return Ok(Vec::new());
+        }
+        let FeedPage::Commits { next, stops, .. } = self.cluster.page(None)?.page else {
+            unreachable!("the present is never refused")
+        };
+        if !stops.iter().chain([&next]).any(|&later| descends_from(later, to)) {
+            return Err(cold_start());
+        }
+        Ok(stops.into_iter().filter(|stop| (from..to).contains(stop)).collect())
     }
 
     /// Whether the present run has one.
@@ -196,7 +214,7 @@ impl Follower<'_> {
             ChangesFile::create(archive.path(position, CHANGES), position, full, head.id_keys)?;
         } else if !head.reached.position.is_of_same_start(position) {
             // The disks may have been put back to a state between the changes and the backup.
-            return Err(Error::BackupInterrupted("the cluster has had a cold start meanwhile".into()));
+            return Err(cold_start());
         } else if !archive.changes.contains(&head.from) {
             file.rename(archive.path(head.from, CHANGES))
                 .and_then(|()| sync(self.dir))
@@ -213,6 +231,10 @@ impl Follower<'_> {
         let FeedPage::Commits { next, date, .. } = page else { unreachable!("the present is never refused") };
         Ok((Milestone { position: next, unix_millis: date }, id_keys))
     }
+}
+
+fn cold_start() -> Error {
+    Error::BackupInterrupted("the cluster has had a cold start meanwhile".into())
 }
 
 fn put_back(archive: &Archive, state: impl std::fmt::Display) -> Error {

@@ -9,10 +9,11 @@
 //! such gap between them are a *run*. A state is the last full backup before it, with the commits since.
 //!
 //! Invariant: a full backup gets its name once the changes have come so far, and a run gets its first with its first full backup.
-//! So wherever one of them lacks the other, a file is missing. Only positions order the files, and all are of one history.
+//! So wherever one of them lacks the other, a file is missing, once the file before is marked as ended. Only positions order the files, and all are of one history.
 //! `journal/restoring-to-a-moment.md` has the reasons.
 
 mod changes;
+mod clocks;
 pub(crate) mod followed;
 pub(crate) mod follower;
 pub(crate) mod instalments;
@@ -50,6 +51,8 @@ pub struct Archive {
     fulls: BTreeSet<Position>,
     changes: BTreeSet<Position>,
     ended: BTreeSet<Position>,
+    /// A last run that has its name, while its first full backup has yet to get one. It is not among the `changes`.
+    half_named: Option<Position>,
 }
 
 /// The files of changes that lead on from a full backup, with no gap.
@@ -62,7 +65,7 @@ struct ChangesChain {
 }
 
 impl Archive {
-    /// It only lists the files.
+    /// It lists the files, and checks none.
     pub fn open(dir: impl AsRef<Path>) -> Result<Archive> {
         let dir = dir.as_ref().to_owned();
         let list = |wanted: &str| -> Result<BTreeSet<Position>> {
@@ -76,11 +79,22 @@ impl Archive {
         };
         // A follower makes them in the opposite order.
         let (ended, fulls, changes) = (list(ENDED)?, list(FULL)?, list(CHANGES)?);
-        let (all, archive) = (&fulls | &changes, Archive { dir, fulls, changes, ended });
+        let (all, mut archive) =
+            (&fulls | &changes, Archive { dir, fulls, changes, ended, half_named: None });
         if all.first().zip(all.last()).is_some_and(|(first, &last)| !first.is_of_same_cluster(last)) {
             return Err(archive.unusable("it has the files of two clusters"));
         }
+        archive.half_named = archive.find_half_named();
+        archive.changes.retain(|&from| Some(from) != archive.half_named);
         Ok(archive)
+    }
+
+    /// A follower marks the file before a run as ended only once it has named that run's full backup too.
+    fn find_half_named(&self) -> Option<Position> {
+        let (&last, before) = (self.changes.last()?, self.changes.iter().nth_back(1)?);
+        let begins_a_run = |head: ChangesHead| head.since == last && head.first_format.is_none();
+        let is_alone = self.fulls.last() < Some(&last) && self.ended.last() < Some(before);
+        (is_alone && self.head(last).is_ok_and(begins_a_run)).then_some(last)
     }
 
     /// Reads every file, and fails if any is damaged, cut short or missing. Returns the spans that can be restored, oldest first.
@@ -116,18 +130,23 @@ impl Archive {
     /// once it is complete. The keys that changed since the last full backup are held in memory meanwhile.
     pub fn save_state(&self, point: RestorePoint, file: impl AsRef<Path>) -> Result<Milestone> {
         let mut draft = Draft::create(file)?;
-        let reached = self.write_state(point, |bytes| draft.append(&bytes))?;
+        let reached = self.write_state(point, Some, |bytes| draft.append(&bytes))?;
         draft.commit().map(|_| reached)
     }
 
+    /// `heading` gives what the backup is to say of its state.
     pub(super) fn write_state(
         &self,
         point: RestorePoint,
+        heading: fn(Milestone) -> Option<Milestone>,
         sink: impl FnMut(Vec<u8>) -> Result<()>,
     ) -> Result<Milestone> {
-        let start = self.last_full_backup_before(point)?;
+        let (last_before, first_after) = self.commits_around(point)?;
+        let start = self.last_full_backup_before(point, last_before, first_after)?;
         let ChangesChain { files, end, broken } = self.chain(start)?;
-        let plan = replay::Plan::new(start, &files, point)?;
+        let plan = replay::Plan::new(start, &files, |commit| {
+            Some(commit.position) > last_before && point.is_passed_at(commit)
+        })?;
         if plan.first_left_out.is_none() && !point.is_reached_at(end) {
             broken.map_or(Ok(()), Err)?;
             self.check_gap_after(end)?;
@@ -138,23 +157,34 @@ impl Archive {
                 return Err(self.unusable(format!("it has the states up to {end}{resumes}")));
             }
         }
-        let neighbours = [plan.last_before, plan.first_left_out.unwrap_or(end.position)];
-        if matches!(point, RestorePoint::Position(it) if !neighbours.iter().any(|known| known.is_of_same_start(it)))
+        if let RestorePoint::Position(it) = point
+            && it != plan.last_before
+            && !has_been_at(&files, it, plan.first_left_out.unwrap_or(end.position))?
         {
             return Err(self.unusable("that position is of another history than its commits; give a time"));
         }
         let reached = plan.reached;
-        plan.write(&self.path(start.position, FULL), sink).map(|()| reached)
+        plan.write(&self.path(start.position, FULL), heading(reached), sink).map(|()| reached)
     }
 
-    fn last_full_backup_before(&self, point: RestorePoint) -> Result<Milestone> {
+    /// The last that the state must have, and the first that it must not.
+    fn commits_around(&self, point: RestorePoint) -> Result<(Option<Position>, Option<Position>)> {
         let &oldest = self.fulls.first().ok_or_else(|| self.lacks_full_backup())?;
-        let (last_before, first_after) = match point {
-            RestorePoint::Latest => (self.fulls.last().copied(), None),
-            RestorePoint::Position(it) if it.is_of_same_cluster(oldest) => (Some(it), Some(it)),
-            RestorePoint::Position(_) => return Err(self.unusable("that position is of another cluster")),
-            RestorePoint::UnixMillis(time) => self.commits_around(time),
-        };
+        match point {
+            RestorePoint::Latest => Ok((self.fulls.last().copied(), None)),
+            RestorePoint::Position(it) if it.is_of_same_cluster(oldest) => Ok((Some(it), Some(it))),
+            RestorePoint::Position(_) => Err(self.unusable("that position is of another cluster")),
+            RestorePoint::UnixMillis(time) => clocks::commits_around(self, time),
+        }
+    }
+
+    fn last_full_backup_before(
+        &self,
+        point: RestorePoint,
+        last_before: Option<Position>,
+        first_after: Option<Position>,
+    ) -> Result<Milestone> {
+        let &oldest = self.fulls.first().ok_or_else(|| self.lacks_full_backup())?;
         for &full in self.fulls.iter().rev() {
             if Some(full) <= last_before {
                 return self.milestone(full);
@@ -165,26 +195,6 @@ impl Archive {
             }
         }
         Err(self.unusable(format!("its oldest state is {}", self.milestone(oldest)?)))
-    }
-
-    /// The last before the first that is dated after that time, and that first. It passes over all that cannot be read:
-    /// a state that needs it is refused later.
-    fn commits_around(&self, time: i64) -> (Option<Position>, Option<Position>) {
-        let mut last_before = None;
-        for head in self.changes.iter().flat_map(|&from| self.head(from)) {
-            if head.first_format.is_none() && head.newest.is_none_or(|newest| newest.unix_millis <= time) {
-                last_before = head.newest.map(|newest| newest.position).or(last_before);
-                continue;
-            }
-            let pages = changes::pages(&self.path(head.from, CHANGES), &head).into_iter().flatten();
-            for commit in pages.flatten().flat_map(|page| page.commits) {
-                if commit.date > time {
-                    return (last_before, Some(commit.position));
-                }
-                last_before = Some(commit.position);
-            }
-        }
-        (last_before, None)
     }
 
     fn milestone(&self, full: Position) -> Result<Milestone> {
@@ -270,6 +280,25 @@ impl Archive {
     fn unusable(&self, problem: impl std::fmt::Display) -> Error {
         Error::Backup(format!("cannot use the archive {}: {problem}", self.dir.display()))
     }
+}
+
+/// Whether those files' history has been at the position. It has been at `later`, and has no commit between the two.
+fn has_been_at(files: &[(PathBuf, ChangesHead)], position: Position, later: Position) -> Result<bool> {
+    if descends_from(later, position) {
+        return Ok(true);
+    }
+    for (path, head) in files.iter().filter(|(_, it)| it.from < later && it.reached.position > position) {
+        let mut stops = changes::pages(path, head)?.flatten().flat_map(|page| page.stops);
+        if stops.any(|stop| descends_from(stop, position)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// With no cold start between them.
+fn descends_from(later: Position, earlier: Position) -> bool {
+    later >= earlier && later.is_of_same_start(earlier)
 }
 
 fn after(names: &BTreeSet<Position>, position: Position) -> Option<Position> {

@@ -11,6 +11,7 @@ use harbor_core::ObjectId;
 use harbor_core::feed::{NotedCommit, Notes};
 use harbor_core::patch::Patch;
 use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 
 /// Gives each patch that is to be applied, in order, with its commit.
 pub(super) type EachPatch<'a> = &'a dyn Fn(&mut dyn FnMut(&NotedCommit, Patch) -> Result<()>) -> Result<()>;
@@ -49,21 +50,36 @@ impl<'a, P: Iterator<Item = Result<Vec<Entry>>>> Patched<'a, P> {
         Ok(Patched { hasher, full, written, marker })
     }
 
-    /// They are in the same order each time. The keys that a flush has deleted, and has yet to remove, are left out.
+    /// They are in the order of their objects' ids, as in a snapshot. The keys that a flush has deleted, and has yet to remove, are left out.
     pub fn pages(&self) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<'_, 'a, P>> {
-        let is_unchanged = move |entry: &Entry| {
+        let if_unchanged = move |entry: Entry| {
             let object = self.hasher.id(entry.as_key());
-            self.written.binary_search_by_key(&object, |&(object, _)| object).is_err()
-                && !self.marker.is_some_and(|it| it.phase.dooms(entry.as_key()))
+            let is_unchanged = self.written.binary_search_by_key(&object, |&(object, _)| object).is_err()
+                && !self.marker.is_some_and(|it| it.phase.dooms(entry.as_key()));
+            is_unchanged.then_some((object, entry))
         };
-        let unchanged = (self.full)()?.map(move |page| Ok(page?.into_iter().filter(is_unchanged).collect()));
-        let changed = self.written.iter().map(move |(object, bucket)| {
+        let entries_of = move |(object, bucket): &(ObjectId, Vec<u8>)| {
             let mut entries = Vec::new();
             Listing::Backup.add_entries(&self.hasher, *object, bucket, &mut entries)?;
             entries.retain(|entry| !self.marker.is_some_and(|it| it.has_deleted(entry.as_key(), bucket)));
             Ok(entries)
-        });
-        Ok(unchanged.chain(changed))
+        };
+        let (mut full, mut changed) = ((self.full)()?.fuse(), self.written.iter().peekable());
+        let mut unchanged = VecDeque::new();
+        Ok(std::iter::from_fn(move || {
+            while unchanged.is_empty() {
+                match full.next() {
+                    Some(Ok(page)) => unchanged.extend(page.into_iter().filter_map(if_unchanged)),
+                    Some(Err(error)) => return Some(Err(error)),
+                    None => return changed.next().map(entries_of),
+                }
+            }
+            let next = changed.peek().map(|it| it.0);
+            match unchanged.iter().take_while(|it| next.is_none_or(|next| it.0 < next)).count() {
+                0 => changed.next().map(entries_of),
+                before => Some(Ok(unchanged.drain(..before).map(|(_, entry)| entry).collect())),
+            }
+        }))
     }
 }
 

@@ -5,7 +5,6 @@
 
 use super::changes::{self, ChangesHead};
 use super::patched::{Patched, marker_in, misfit, patches};
-use super::point::RestorePoint;
 use crate::backup::file::Reader;
 use crate::backup::format::Milestone;
 use crate::backup::save::encode;
@@ -42,14 +41,19 @@ enum Unfinished {
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(start: Milestone, chain: &'a ChainFiles, point: RestorePoint) -> Result<Plan<'a>> {
+    /// It ends before the first commit that `is_too_late`.
+    pub fn new(
+        start: Milestone,
+        chain: &'a ChainFiles,
+        is_too_late: impl Fn(Milestone) -> bool,
+    ) -> Result<Plan<'a>> {
         let hasher = Hasher::with_keys(chain[0].1.id_keys);
         let markers_object = hasher.id(MARKER);
         let (mut reached, mut unfinished, mut markers_bucket) = (start, None, Vec::new());
         let (mut last_before, mut first_left_out) = (start.position, None);
         each_commit(chain, start.position, |commit| {
             let state = Milestone { position: commit.position, unix_millis: commit.date };
-            if point.is_passed_at(state) {
+            if is_too_late(state) {
                 first_left_out = Some(commit.position);
                 return Ok(Break(()));
             }
@@ -76,10 +80,15 @@ impl<'a> Plan<'a> {
         Ok(Plan { start: start.position, chain, hasher, reached, unfinished, last_before, first_left_out })
     }
 
-    /// Writes a backup of the state that it has reached. That is the same each time, so a restore can be repeated.
-    pub fn write(self, full: &Path, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
+    /// Writes a backup of the state that it has reached. That is the same from any full backup, so a restore can be repeated.
+    pub fn write(
+        self,
+        full: &Path,
+        taken: Option<Milestone>,
+        sink: impl FnMut(Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
         let full = || Reader::open(full);
-        let (stored, taken) = (self.stored_at(self.reached.position, &full)?, Some(self.reached));
+        let stored = self.stored_at(self.reached.position, &full)?;
         let mut selection = KeySelection::default();
         let written = match self.unfinished {
             None => encode(taken, stored.pages()?, sink),

@@ -8,7 +8,7 @@ use crate::{Harbor, Object, Tx};
 use harbor_core::ObjectId;
 use harbor_core::feed::{FeedPage, FeedRefusal};
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 const HOUR: i64 = 3_600_000;
@@ -20,6 +20,8 @@ struct Site {
     has_dropped: AtomicBool,
     /// Whether that happens as each full backup ends.
     is_in_a_burst: bool,
+    /// It is added to the dates of the commits that are fetched.
+    skew: AtomicI64,
 }
 
 impl Followed for Site {
@@ -31,6 +33,9 @@ impl Followed for Site {
         let mut page = Followed::page(&self.node, after)?;
         if after.is_some() && self.has_dropped.swap(false, SeqCst) {
             page.page = FeedPage::Refused(FeedRefusal::TooOld);
+        }
+        if let FeedPage::Commits { commits, .. } = &mut page.page {
+            commits.iter_mut().for_each(|commit| commit.date += self.skew.load(SeqCst));
         }
         Ok(page)
     }
@@ -51,7 +56,7 @@ impl Site {
 
     fn in_dir(dir: tempfile::TempDir) -> Site {
         let node = Harbor::open(dir.path().join("node")).unwrap();
-        Site { node, dir, has_dropped: false.into(), is_in_a_burst: false }
+        Site { node, dir, has_dropped: false.into(), is_in_a_burst: false, skew: 0.into() }
     }
 
     fn archive(&self) -> PathBuf {
@@ -74,6 +79,13 @@ impl Site {
         let (position, time) = (self.node.feed_position().unwrap(), crate::encoding::envelope::unix_millis());
         while crate::encoding::envelope::unix_millis() == time {}
         (count, [RestorePoint::Position(position), RestorePoint::UnixMillis(time)])
+    }
+
+    /// As [`Site::count`], by a clock that is so far ahead. The archive then has it.
+    fn count_skewed(&self, skew: i64) -> (u32, [RestorePoint; 2]) {
+        self.skew.store(skew, SeqCst);
+        let counted = self.count();
+        self.follow(Following::default(), 0).map(|()| counted).unwrap()
     }
 
     fn count_at(&self, point: RestorePoint) -> Result<u32> {
@@ -192,18 +204,21 @@ fn bug_3015_a_burst_of_gaps_keeps_its_full_backups_and_deletes_no_older_state() 
     assert!(site.verify().unwrap() >= 3);
 }
 
+/// `between` is given the node's directory, and the place for a copy.
+fn restart(site: Site, between: fn(&Path, &Path)) -> Site {
+    site.node.shutdown().unwrap();
+    drop(site.node);
+    between(&site.dir.path().join("node"), &site.dir.path().join("copy"));
+    Site::in_dir(site.dir)
+}
+
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
 #[test]
 fn bug_3064_no_reader_and_no_archive_goes_on_in_another_history() {
-    let restart = |site: Site, between: fn(&Path, &Path)| {
-        site.node.shutdown().unwrap();
-        drop(site.node);
-        between(&site.dir.path().join("node"), &site.dir.path().join("copy"));
-        Site::in_dir(site.dir)
-    };
-    fn copy(from: &Path, to: &Path) {
-        _ = fs::remove_dir_all(to);
-        assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-    }
     let site = Site::new();
     site.node.admin().watch("gate").and(site.follow(Following::default(), 1)).unwrap();
     let shared = site.node.feed_position().unwrap();
@@ -257,4 +272,118 @@ fn bug_3062_after_each_step_of_an_exact_restore_every_token_tells_the_truth() {
             assert!(is_true, "after {} commits, {token} gets {answer:?} and has paid {paid:?}", done.len());
         }
     }
+}
+
+const AT_ONCE: Following = Following { full_every: Duration::ZERO, keep: None };
+
+#[test]
+fn bug_4064_a_commit_of_a_wrong_clock_spoils_no_other_time() {
+    for skew in [HOUR, -HOUR] {
+        let site = Site::new();
+        site.follow(Following::default(), 1).unwrap();
+        let (_, [_, before]) = site.count_skewed(0);
+        site.count_skewed(0);
+        site.count_skewed(skew);
+        let (count, [_, after]) = site.count_skewed(0);
+        site.follow(AT_ONCE, 1).unwrap();
+        site.count_skewed(0);
+        assert_eq!(site.count_at(after).unwrap(), count);
+        // A follower that has fallen behind cannot confirm the second commit's date.
+        assert!(site.count_at(before).map_or_else(|it| it.to_string().contains("clock"), |count| count == 1));
+    }
+}
+
+#[test]
+fn bug_4064_a_time_with_two_readings_is_refused_and_both_are_named() {
+    let site = Site::new();
+    // A backup has commits of its own.
+    site.skew.store(-4 * HOUR, SeqCst);
+    site.follow(Following::default(), 1).unwrap();
+    for skew in [-4 * HOUR, -HOUR, -3 * HOUR, 0] {
+        site.count_skewed(skew);
+    }
+    let time = RestorePoint::UnixMillis(crate::encoding::envelope::unix_millis() - 2 * HOUR);
+    let refusal = site.count_at(time).unwrap_err().to_string();
+    let named = refusal.split([' ', ';']).flat_map(str::parse).map(RestorePoint::Position);
+    assert_eq!(Vec::from_iter(named.map(|it| site.count_at(it).unwrap())), [1, 3], "{refusal}");
+}
+
+#[test]
+fn bug_4065_a_follower_may_be_killed_between_naming_a_run_and_its_full_backup() {
+    let site = Site::new();
+    site.follow(Following::default(), 1).unwrap();
+    let (count, _) = site.count_skewed(0);
+    let follow_after_gap = || {
+        site.count();
+        site.has_dropped.store(true, SeqCst);
+        site.follow(Following::default(), 1).unwrap();
+    };
+    follow_after_gap();
+    fs::rename(&site.files(FULL)[1], site.archive().join("next.backup")).unwrap();
+    assert!(site.count_at(RestorePoint::Latest).is_err(), "the mark shows that it had its name");
+    fs::remove_file(site.files(CHANGES)[0].with_extension(ENDED)).unwrap();
+    assert_eq!((site.count_at(RestorePoint::Latest).unwrap(), site.verify().unwrap()), (count, 1));
+    follow_after_gap();
+    assert_eq!((site.count_at(RestorePoint::Latest).unwrap(), site.verify().unwrap()), (count + 2, 2));
+}
+
+#[test]
+fn bug_4066_a_state_has_the_same_id_from_any_full_backup() {
+    let site = Site::new();
+    let fill = |step| {
+        site.node.atomically(move |tx| {
+            (0..90).step_by(step).try_for_each(|n| add(tx, &format!("ship {n}")).map(drop))
+        })
+    };
+    fill(1).and(site.follow(Following::default(), 1)).and(fill(3)).and(site.follow(AT_ONCE, 1)).unwrap();
+    let quiet = site.node.feed_position().unwrap();
+    let (_, [later, _]) = site.count_skewed(0);
+    let ids = || {
+        let archive = Archive::open(site.archive()).unwrap();
+        [RestorePoint::Position(quiet), later]
+            .map(|it| Excerpt::of_archive(&archive, it).unwrap().contents().id)
+    };
+    let from_the_newest = ids();
+    site.files(FULL)[1..].iter().try_for_each(fs::remove_file).unwrap();
+    assert_eq!(ids(), from_the_newest);
+}
+
+#[test]
+fn bug_4067_a_position_is_restored_however_many_cold_starts_lie_around_it() {
+    let mut site = Site::new();
+    site.follow(Following::default(), 1).unwrap();
+    site.count();
+    let mut positions = Vec::new();
+    for _ in 0..3 {
+        positions.push(RestorePoint::Position(site.node.feed_position().unwrap()));
+        site = restart(site, |_, _| {});
+    }
+    site.count_skewed(0);
+    positions.into_iter().for_each(|it| assert_eq!(site.count_at(it).unwrap(), 1));
+}
+
+#[test]
+fn bug_4068_a_position_that_was_undone_is_refused_though_the_follower_never_saw_it() {
+    let site = Site::new();
+    site.follow(Following::default(), 1).unwrap();
+    let (count, [kept, _]) = site.count_skewed(0);
+    let site = restart(site, |_, _| {});
+    let RestorePoint::Position(kept) = kept else { unreachable!("the position comes first") };
+    // As the first start would have named it, had it run on beyond a snapshot of its disk.
+    let (reused, name) = (site.node.feed_position().unwrap().to_string(), kept.to_string());
+    let undone = format!("{}-{}", reused.rsplit_once('-').unwrap().0, name.rsplit_once('-').unwrap().1);
+    site.node.feed_position().unwrap();
+    site.count_skewed(0);
+    assert!(site.count_at(undone.parse().unwrap()).unwrap_err().to_string().contains("another history"));
+    assert_eq!(site.count_at(RestorePoint::Position(kept)).unwrap(), count);
+}
+
+#[test]
+fn bug_4069_a_position_that_a_program_stored_under_format_31_is_read_back() {
+    let (site, stored) =
+        (Site::new(), serde_json::json!({"era": [7, 0, 0, 0, 0, 0, 0, 0], "epoch": 9, "commits": 2}));
+    let position: Position = "0000000000000007-000000000009-000002".parse().unwrap();
+    assert_eq!(serde_json::from_value::<Position>(stored.clone()).unwrap(), position);
+    site.node.atomically(move |tx| tx.set(&Object::new("reader"), &stored)).unwrap();
+    assert_eq!(site.node.atomically(|tx| tx.get(&Object::new("reader"))).unwrap(), Some(position));
 }
