@@ -903,7 +903,9 @@ At e4d223f it was busy during the first two.
 | [4000](4000-empty-epochs-fill-disks-that-cannot-be-trimmed.md) | Scans and small writes fill the disks while the log cannot be trimmed | fixed |
 | [4001](4001-members-in-a-store-do-not-see-it-fill.md) | Members in a store do not see their disk fill | fixed |
 | [4002](4002-a-full-disk-stops-its-node.md) | A node whose disk fills stops, and stops again at each start | fixed |
-| [4003](4003-what-held-room-does-not-cover.md) | A full disk can still stop a node that copies on write, or hold writes up | open |
+| [4003](4003-short-disks-can-still-run-out.md) | A cluster on short disks can still use up its room, and then waits | open |
+| [4006](4006-one-full-disk-fills-the-others.md) | One full disk fills the others, and stops the cluster | fixed |
+| [4007](4007-what-held-room-does-not-cover.md) | A full disk can still stop a node that copies on write, or hold writes up | open |
 | [4020](4020-member-is-up-before-its-marks-say-so.md) | A mended member is `up` before its marks say so | fixed |
 | [4021](4021-stopping-node-counts-as-up.md) | A node that is stopping counts as `up` | fixed |
 | [4022](4022-scrub-misses-the-label-of-a-member-in-a-store.md) | The scrub misses the label of a member in a store | fixed |
@@ -924,6 +926,12 @@ At e4d223f it was busy during the first two.
 | [4061](4061-salvage-cannot-see-earlier-losses.md) | A salvage cannot see an earlier loss, or a lost removal | open |
 | [4062](4062-skewed-hub-misdates-an-archives-edges.md) | One hub's wrong clock can misdate the edges of an archive | open |
 | [4063](4063-reader-within-carried-epochs.md) | A reader may miss that disks were put back, within a recovery's epochs | open |
+| [4064](4064-fast-clock-spoils-later-times.md) | One commit by a fast clock makes `restore --to` every later time give an old state | fixed |
+| [4065](4065-follower-killed-between-renames.md) | A follower that is killed between two renames leaves an archive that is called damaged | fixed |
+| [4066](4066-new-full-backup-changes-a-states-id.md) | A restore from an archive cannot be run again once a new full backup has come | fixed |
+| [4067](4067-position-between-restarts-is-refused.md) | A position between two restarts is refused as one of another history | fixed |
+| [4068](4068-undone-position-restores-another-state.md) | A position that was undone restores another state | fixed |
+| [4069](4069-stored-position-cannot-be-read.md) | A position that a Rust program stored through serde cannot be read after the upgrade | fixed |
 | [4080](4080-tryagain-ends-workers.md) | `TRYAGAIN` can end an RQ or Celery worker | open |
 | [4081](4081-stop-resets-a-closing-connection.md) | A stop cuts off popped items if a blocking pop waits behind them | fixed |
 | [4082](4082-stop-drops-a-subscribers-replies.md) | A stop drops the replies of a connection that has a subscription | fixed |
@@ -946,6 +954,12 @@ At e4d223f it was busy during the first two.
 | [4126](4126-guests-abort-is-not-refused.md) | A guest's `abort_restore` is not refused, and reports a lost majority | fixed |
 | [4130](4130-skipped-default-beside-a-checked-part.md) | A Redis client can store a default that a Rust type skips, beside a part with code of its own | open |
 | [4131](4131-page-after-an-older-row-that-is-gone.md) | A page skips rows after an older row that has been removed or rewritten | open |
+| [4132](4132-wide-model-hides-its-last-fields.md) | A wide model's last fields sort wrongly, and cannot be written | fixed |
+| [4133](4133-validated-field-is-indexed-as-unknown.md) | A field with certain validators sorts wrongly | fixed |
+| [4134](4134-killed-rebuild-refuses-rows-for-good.md) | A killed rebuild leaves a hidden index that refuses rows for good | fixed |
+| [4135](4135-page-of-an-older-index-ends-early.md) | A page of an index in the order of text ends early | fixed |
+| [4136](4136-numbers-of-a-model-are-refused.md) | Some numbers of a model are refused | fixed |
+| [4137](4137-redis-client-stores-unhashable-items.md) | A Redis client stores items that its program cannot hash | fixed |
 | [4150](4150-swapped-watch-is-a-gap.md) | A watch that gives way to a longer or shorter one is a gap | fixed |
 | [4151](4151-empty-page-while-commits-wait.md) | A reader gets an empty page though commits wait for it | fixed |
 | [4170](4170-tokens-holder-waits-for-a-rebuild.md) | In a rebuild, the priority token's holder keeps its keys and the token | open |
