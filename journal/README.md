@@ -188,7 +188,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Early figures](early-figures.md) | The headline figures of 86b2857 and earlier |
 | [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
 | [The tick on many machines](tick-on-many-machines.md) | Whether the tick and lending gain where machines are not crowded |
-| [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |
+| [The cost of the fixes](cost-of-fixes.md) | The main job in turn with 370d2925, and it and the features in turn with 4d2deb90 |
 | [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
 | [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |
 | [Steady tests](steady-tests.md) | Tests that do not measure the host's disk |
