@@ -56,7 +56,7 @@ The sizes are uncertain. There are only three runs of each, the new code always 
 These runs do not say which changes cost the time, nor what a cluster with processors to spare would see.
 
 ## The fixes since 4d2deb90
-**The main job takes no more processor time. Its waits were longer, but so was its stolen time. Large imports look 15 to 20% slower.**
+**The main job takes no more processor time. Its waits were longer, but so was its stolen time. Large imports, but for queues, look 15 to 21% slower.**
 
 We timed 4d2deb90 and e26601de in turn, three rounds each and the old one first, on a 32-core EPYC virtual machine that ran nothing else, on a shared host.
 **Later fixes were not timed.** They include the feed's queue of readers, its large replies, and more work on stores and trimming.
@@ -130,7 +130,7 @@ A record is like `{"name": "ship7", "bay": 7}`. The table came from CSV, by `--t
 | ... of 50,000 | 214; 244; 224 | 225; 270; 321 | 177; 208; 229 | 249; 204; 246 |
 
 By the medians, a large import takes 15% longer for a table or keys, 21% for a stream, and the same for a queue. The table, the keys and the stream lost all nine pairs, though only the table's ranges are apart. Each batch now writes a receipt, but we did not find where the time goes.
-The large exports' medians rose by 2 to 23%, which single commands this short cannot tell from noise.
+The large exports' medians rose by 4 to 23%, which single commands this short cannot tell from noise.
 
 ### Touched, and not timed
 - Backups, archives, restores and salvage. Starts, upgrades, scrubs, failures, and disks that are short of room.
