@@ -127,3 +127,29 @@ fn bug_1976_an_upgrade_waits_for_room_for_all_nodes_that_share_a_disk_unseen() {
     eventually(|| expect(waits() || cluster.redis::<u64>(2, "DBSIZE").is_ok(), status));
     assert!(waits(), "the upgrade went ahead");
 }
+
+#[test]
+fn bug_4005_an_upgrade_that_needs_no_copy_starts_on_a_full_disk() {
+    let (cluster, manifest) = Cluster::old("31-seven");
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    let (path, disk) = (cluster.config().nodes[0].data_dir.clone(), disks.mount_point(0));
+    assert!(Command::new("mv").arg(&path).arg(disk.join("data")).status().unwrap().success());
+    std::os::unix::fs::symlink(disk.join("data"), &path).unwrap();
+    let ballast = fs::File::create(disk.join("ballast")).unwrap();
+    rustix::fs::syncfs(&ballast).unwrap();
+    for step in [1 << 20, 1 << 10] {
+        let end = || ballast.metadata().unwrap().len();
+        while rustix::fs::fallocate(&ballast, rustix::fs::FallocateFlags::empty(), end(), step).is_ok() {}
+    }
+
+    (0..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    let mark = format!("disk_version = {}", harbor::Format::NEWEST);
+    eventually(|| {
+        expect(fs::read_to_string(path.join("identity.toml")).unwrap().contains(&mark), || cluster.log(0))
+    });
+    ballast.set_len(0).unwrap();
+    rustix::fs::syncfs(&ballast).unwrap();
+    cluster.wait_until_healthy();
+    manifest.check(&cluster.resp_address(0));
+    cluster.run("cluster down");
+}

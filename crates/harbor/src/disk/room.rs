@@ -19,10 +19,11 @@ struct NoRoom;
 
 /// Only for the error of a call that has written nothing.
 pub(super) fn as_refusal(error: io::Error) -> io::Error {
-    match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => io::Error::other(NoRoom),
-        _ => error,
-    }
+    if is_for_want_of_room(&error) { io::Error::other(NoRoom) } else { error }
+}
+
+pub(super) fn is_for_want_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn is_refusal(error: &io::Error) -> bool {

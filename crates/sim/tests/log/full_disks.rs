@@ -219,6 +219,31 @@ fn a_member_whose_disk_has_filled_makes_room_by_the_next_trims() {
 }
 
 #[test]
+fn bug_4004_a_full_member_that_is_restarted_makes_room_by_the_next_trims() {
+    let mut story = filled(100 * COPY, Setup::new(3));
+    let short = hub_and_others(&story).1[0];
+    let (used, other) = (story.bytes_on_volume(short), hub_and_others(&story).1[1]);
+    story.set_disk_capacity(short, Some(used));
+    write(&mut story, OBJECTS..3 * OBJECTS);
+    assert!(!story.has_had_room(short));
+    // Their small records take the last pages, one by one.
+    for _ in 0..30 {
+        story.kill(short);
+        story.start(short);
+        for _ in 0..50 {
+            story.commit(other, txn().add("berth", 1));
+            story.run_for(ms(20));
+        }
+    }
+    assert!(used - story.bytes_on_volume(short) < SEGMENT, "its disk is not full");
+    story.commit(other, (0..3 * OBJECTS).fold(txn(), |txn, n| txn.set(&format!("stack{n}"), 0)));
+    story.run_until("it has freed its dead log", |story| story.node(short).unwrap().log_bytes() < COPY / 2);
+    story.run_for(ms(5000));
+    story.kill(other);
+    story.commit(short, txn().add("berth", 1));
+}
+
+#[test]
 fn a_lone_node_whose_disk_refuses_a_write_commits_it_once_there_is_room() {
     let mut story = filled(100 * COPY, Setup::new(1));
     story.set_disk_trouble(NodeId(0), Some(DiskTrouble::Full));

@@ -35,6 +35,8 @@ pub(super) struct Segments {
     allocating: Vec<(OpId, u32)>,
     /// The disk has had no room for one, and is not asked again before then.
     allocates_from: Time,
+    /// It has not been asked for one since the start, so it may be as full as it was before.
+    is_untried: bool,
     /// `Some` while a record that does not fit makes its segment grow, so that no end of one goes unused. With the bytes of
     /// such growth, less those of the free segments that were removed for it.
     packing: Option<i64>,
@@ -43,6 +45,7 @@ pub(super) struct Segments {
 impl Segments {
     pub fn found(&mut self, segment: u32, len: u64, serial: u64) {
         self.files.add(segment, len, serial);
+        self.is_untried = true;
     }
 
     pub fn retain(&mut self, segment: u32) {
@@ -97,10 +100,12 @@ impl Segments {
         }
     }
 
-    /// Whether a record of this length would take the last page that is held, on a disk that `has_refused` a record, or a segment.
+    /// Whether a record of this length would take the last page that is held, on a disk that `has_refused` a record or a
+    /// segment, or may have before the start.
     pub fn would_be_spent_by(&self, len: u64, has_refused: bool) -> bool {
         let is_last = |(segment, offset)| offset + len >= self.files.len_of(segment);
-        (has_refused || self.allocates_from > Time(0)) && self.end.is_some_and(is_last) && !self.has_spare()
+        let may_be_full = has_refused || self.allocates_from > Time(0) || self.is_untried;
+        may_be_full && self.end.is_some_and(is_last) && !self.has_spare()
     }
 
     pub fn has_spare(&self) -> bool {
@@ -180,6 +185,7 @@ impl Segments {
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, answer: &[u8]) {
         let Some(at) = self.allocating.iter().position(|&(allocation, _)| allocation == op) else { return };
         let (_, segment) = self.allocating.swap_remove(at);
+        self.is_untried = false;
         if answer == [NO_ROOM] {
             self.allocates_from = cx.now + cx.settings.timing.suspect_after;
         } else {

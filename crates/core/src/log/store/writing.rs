@@ -3,7 +3,7 @@
 //! The batches of a refused record wait in their queue, unacknowledged, as on a disk that hangs. They are tried one by one, in
 //! the room that the segments hold. If that fails too, only a label that frees a segment gets past them.
 //!
-//! Invariant: once the disk has refused room, a record with batches leaves a page for such a label.
+//! Invariant: once the disk has refused room, every other record leaves a page for such a label, also after a restart.
 
 use super::FragmentStore;
 use super::record::{Address, Draft, Key, Label, Listing, RecordEntry};
@@ -90,8 +90,8 @@ impl FragmentStore {
                 (draft.with_opening(salt, start, self.label, closed.clone()), Some(closed))
             }
         };
-        let leaves_page =
-            !batches.is_empty() && self.segments.would_be_spent_by(data.len() as u64, has_refused);
+        let leaves_page = self.segments.would_be_spent_by(data.len() as u64, has_refused)
+            && !(batches.is_empty() && (self.label_frees_segment() || self.label_trims_store()));
         let (segment, offset) = self.segments.append(data.len() as u64);
         let keys = batches.iter().map(|&(key, _)| key).collect();
         let entry = RecordEntry { offset: offset + (data.len() - len) as u64, len: len as u32, keys };
@@ -102,6 +102,11 @@ impl FragmentStore {
         cx.sync_timer.start(cx.now);
         self.writing = Some(Writing { op, label: self.label, segment, entry, end, batches, follows, closed });
         self.segments.prepare(cx);
+    }
+
+    /// Only the keeper can tell whether that frees a segment there.
+    fn label_trims_store(&self) -> bool {
+        self.kept_bytes > 0 && self.label.progress.log_start > self.synced_progress().log_start
     }
 
     fn label_frees_segment(&self) -> bool {
