@@ -766,3 +766,17 @@ A second reader [has judged these](promise-checks.md#with-handovers-spreading-an
 
 That reader made one change that nobody else has read. Five hunts in `planted.rs` passed on any failure, among them `acknowledging_before_the_recovery_point`. Each now names the checks that must catch its bug.
 In 900 seeds that bug was caught five times as writes of a view with no recovery point, which now count, and six times as a refusal or a stall, which do not. No random run showed it as a lost write. A story in `handover.rs` does.
+
+## Since 4d2deb90
+Each was read by somebody who had not changed it, but for those of the last row.
+
+| Test | Verdict |
+|---|---|
+| "A disk has filled", in the stories of room and credit | **Looser.** It was that the node had stopped, which a full disk no longer causes. `has_had_room` misses a refused allocation, and a refused record that held room then takes. With both counted, 31 of the 32 stories pass; the other, 1743's, was an expected failure before |
+| `a_hub_that_trusts_old_news_of_room_...` | Its planted bug may now be caught by a new assertion, so it no longer shows that the first can fail |
+| The new runs on finite disks | Their segments were raised from 64 and 128 KiB to 256 and 512 after the fix still failed with the small ones, [whose padding is out of proportion](held-room.md). The old code was not run again |
+| `await_keepers` | As strict with one hub. **Looser with several,** since a hub now has a sync for each epoch |
+| `bug_2430_...` | `1.400` is text now, by 3075. `1.405` keeps the case, and the old input is pinned with its new answer |
+| `a_bad_job_is_undone_for_one_prefix_...` | It lost the step in which a prefix's restore takes over a whole one, which was 3063 |
+| The older tests of the Redis port, of Python, and of backups and salvages | As strict |
+| The simulator's new bound on notes for each poll; the third order in `types/feed.rs`; the new runs that damage stores | Not read again. The first counts by process since twins failed it, the second expected 4150's gap, and the third no longer demands epochs that a paused keeper never got |

@@ -1841,3 +1841,17 @@ In one run two Redis workers hung, on connections to machines that had been repl
 | The bounds on retries and on overtaking; reads of any size; streams, tables and the feed's completeness | **Broken** by bugs that were known, though these histories did not meet them. Away from a fault, no call had over 6 retries |
 
 **Not tried by these histories:** TLS, wrong clocks, changes of members, real power cuts, and most promises of the operator's tools, of security and of speed.
+
+## The testers of the fixes since 4d2deb90
+Each read one group of fixes, and tried it on real processes. They used optimized development builds.
+
+| Part | New bugs | Of those, brought in by the fixes | What held |
+|---|--:|--:|---|
+| Streams, loads and imports | 6 | 5 | Imports and loads under kills; backups of spoiled streams |
+| Stores and placement | 3 | 1 | 269 rounds that killed all nodes, with 20 upgrades; 13 runs near the memory limit |
+| Archives and salvage | 5 | 3 | 5,145 commits of the feed with no false gap; every salvage that said `Complete` |
+| Tables, messages and the Redis port | 7 | 3 | No message lost or doubled through 44 faults; ten builders killed |
+| Room on disk | 3 | 3 | On ext4 with 154 MiB free and 40 MiB of data, 1,815 MiB of overwrites and 28 restarts stopped no node. But only 0.02 MiB were free at the worst |
+
+All 24 are mended. So more than half of what these testers found came from the fixes themselves.
+Most new tests of the fixes to imports, archives, tables, the feed and the Redis port were not run against the old code. The scripts that first showed those bugs were.

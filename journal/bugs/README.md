@@ -904,6 +904,8 @@ At e4d223f it was busy during the first two.
 | [4001](4001-members-in-a-store-do-not-see-it-fill.md) | Members in a store do not see their disk fill | fixed |
 | [4002](4002-a-full-disk-stops-its-node.md) | A node whose disk fills stops, and stops again at each start | fixed |
 | [4003](4003-short-disks-can-still-run-out.md) | A cluster on short disks can still use up its room, and then waits | open |
+| [4004](4004-a-restarted-full-node-keeps-its-dead-log.md) | A full node that is restarted never frees its dead log | fixed |
+| [4005](4005-an-upgrade-on-a-full-disk-stops-the-node.md) | An upgrade from format 31 on a full disk stops the node | fixed |
 | [4006](4006-one-full-disk-fills-the-others.md) | One full disk fills the others, and stops the cluster | fixed |
 | [4007](4007-what-held-room-does-not-cover.md) | A full disk can still stop a node that copies on write, or hold writes up | open |
 | [4020](4020-member-is-up-before-its-marks-say-so.md) | A mended member is `up` before its marks say so | fixed |
