@@ -915,6 +915,7 @@ At e4d223f it was busy during the first two.
 | [4024](4024-data-spreads-onto-the-only-preferred-node.md) | A restart of the only preferred node spreads all data onto it | fixed |
 | [4025](4025-late-mark-before-the-next-keepers-first.md) | A late mark can still pass for another history | open |
 | [4026](4026-status-is-late-for-a-poured-copy.md) | `status` is late for a store that is overwritten in place, and for a removal | open |
+| [4027](4027-preferred-nodes-never-give-way.md) | Three or more preferred nodes fill up while the others hold nothing | open |
 | [4040](4040-a-deep-value-is-exported-and-refused.md) | A value just within JSON's depth is exported, and then refused | fixed |
 | [4041](4041-csv-takes-layout-for-data.md) | A CSV file's layout is taken for data | fixed |
 | [4042](4042-a-string-under-the-shared-types-stops-exports.md) | A string under `harbor:types` makes every export and import fail | fixed |
@@ -962,6 +963,9 @@ At e4d223f it was busy during the first two.
 | [4135](4135-page-of-an-older-index-ends-early.md) | A page of an index in the order of text ends early | fixed |
 | [4136](4136-numbers-of-a-model-are-refused.md) | Some numbers of a model are refused | fixed |
 | [4137](4137-redis-client-stores-unhashable-items.md) | A Redis client stores items that its program cannot hash | fixed |
+| [4138](4138-none-is-refused-behind-a-serializer.md) | `equal(None)` is refused where a number has a serializer | fixed |
+| [4139](4139-respelled-value-is-not-found.md) | A query does not find a value that its field's serializer respells | open |
+| [4140](4140-older-programs-undo-a-rebuild.md) | Each `build_indexes` of an older program throws a live rebuild away | open |
 | [4150](4150-swapped-watch-is-a-gap.md) | A watch that gives way to a longer or shorter one is a gap | fixed |
 | [4151](4151-empty-page-while-commits-wait.md) | A reader gets an empty page though commits wait for it | fixed |
 | [4170](4170-tokens-holder-waits-for-a-rebuild.md) | In a rebuild, the priority token's holder keeps its keys and the token | open |

@@ -191,6 +191,12 @@ class _Describer:
         return _checked_if(has_code or hasattr(kind.cls, "__pydantic_validator__"), {"record": fields})
 
 
+def _is_nullable(schema: Any) -> bool:
+    """Whether a schema of Pydantic's takes None, beneath its validators and its default."""
+    is_wrapper = schema["type"].startswith(("function-", "default")) and "schema" in schema
+    return _is_nullable(schema["schema"]) if is_wrapper else bool(schema["type"] == "nullable")
+
+
 class _ModelDescriber:
     """Goes by the schema with which Pydantic validates, since that has every rule, however it was declared.
 
@@ -236,7 +242,9 @@ class _ModelDescriber:
         serializer = schema.get("serialization", {})
         returned = serializer.get("return_schema", {}).get("type")
         if returned in ("int", "float") and not serializer.get("when_used", "").startswith("json"):
-            return self._of(serializer["return_schema"], place)
+            number = self._of(serializer["return_schema"], place)
+            passes_none = serializer.get("when_used") == "unless-none" and _is_nullable(schema)
+            return {"either": ["null", number]} if passes_none else number
         match schema["type"]:
             # A validator that replaces a type leaves that to be written as before.
             case "any" | "function-plain" | "function-after" if "schema" in serializer:

@@ -208,6 +208,24 @@ def test_bug_4136_a_models_numbers_are_sorted_and_written_as_numbers(parties: tu
     assert guest.atomically(lambda tx: tides.get(tx, 0)) == Tide(at=NOON, fee=2)
 
 
+@pytest.mark.parametrize("rule", [None, AfterValidator(lambda it: it)])
+def test_bug_4138_none_is_found_though_numbers_have_a_serializer(node: Harbor, rule: Any) -> None:
+    serializer = PlainSerializer(float, return_type=float, when_used="unless-none")
+    box = create_model("Box", weight=(Annotated[float | None, rule, serializer], None))
+    yard = Table("yard", int, box, indexes=[Index("by", ["weight"])])
+    node.load(yard, [(1, box()), (2, box(weight=9.5))])
+    assert node.atomically(yard.by("by").equal(None).keys) == [1]
+
+
+@pytest.mark.xfail(reason="a query's value passes no serializer", raises=AssertionError, strict=True)
+def test_bug_4139_a_value_that_its_serializer_respells_is_found(node: Harbor) -> None:
+    code = Annotated[int, PlainValidator(lambda it: int(str(it), 0)), PlainSerializer(hex)]
+    seal = create_model("Seal", code=(code, ...))
+    seals = Table("seals", int, seal, indexes=[Index("by", ["code"])])
+    node.load(seals, [(1, seal(code=255))])
+    assert node.atomically(seals.by("by").equal(255).keys) == [1]
+
+
 def test_bug_3056_a_bound_that_no_key_could_have_is_refused(parties: tuple[Harbor, Ask]) -> None:
     guest, ask = parties
     guest.load(Table("tides", datetime, int), [(NOON + timedelta(hours=hour), hour) for hour in range(3)])

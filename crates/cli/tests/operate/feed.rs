@@ -110,12 +110,22 @@ fn bug_3067_an_entry_keeps_its_order_and_a_field_that_it_names_twice() {
     for fields in ["box MSKU1 crane north box MSKU2", "base64 /w==", "tier 3 box MSKU3"] {
         cluster.redis::<String>(0, &format!("XADD yard:lifts * {fields}")).unwrap();
     }
-    let (_, replied): (String, Vec<String>) = cluster.redis(0, &format!("CHANGES yard: {start}")).unwrap();
+    let (mut position, mut replied) = (start.clone(), Vec::new());
+    while replied.len() < 3 {
+        let command = format!("CHANGES yard: {position}");
+        let page: (String, Vec<String>) = cluster.redis(0, &command).unwrap();
+        assert!(!page.1.is_empty(), "only these came: {replied:?}");
+        position = page.0;
+        replied.extend(page.1);
+    }
     let printed = [format!("--after {start}"), "--snapshot".into()];
     let printed = printed.map(|flags| cluster.run(&format!("changes yard: --catch-up {flags}")));
     for text in printed.into_iter().chain([replied.concat()]) {
         assert!(text.contains(r#"[["box","MSKU1"],["crane","north"],["box","MSKU2"]]"#), "{text}");
-        assert!(text.contains(r#"[["base64","/w=="]]"#) && text.contains(r#"{"tier":"3","box":"MSKU3"}"#));
+        assert!(
+            text.contains(r#"[["base64","/w=="]]"#) && text.contains(r#"{"tier":"3","box":"MSKU3"}"#),
+            "{text}"
+        );
     }
 }
 

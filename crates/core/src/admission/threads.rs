@@ -20,8 +20,8 @@ use std::collections::BTreeSet;
 
 /// An object's share is one permit in so many.
 const SHARE_PART: usize = 3;
-/// Bodies that may not give up their threads take permits out of turn, and may come to have them all for good. So the others
-/// always have one permit in so many.
+/// Bodies that may not give up their threads take permits out of turn, and may come to have them all for good. So once the
+/// queue is slow, the others have one permit in so many.
 const QUEUED_PART: usize = 8;
 /// Of one transaction's objects.
 const MOST_COUNTED: usize = 16;
@@ -175,7 +175,8 @@ impl Threads {
 
     fn has_room_for_queue(&self, cx: &Context) -> bool {
         let in_turn = self.permits.len() - self.out_of_turn.len();
-        self.has_room(cx) || in_turn < cx.settings.limits.paused_bodies.div_ceil(QUEUED_PART)
+        self.has_room(cx)
+            || in_turn < cx.settings.limits.paused_bodies.div_ceil(QUEUED_PART) && self.is_slow(cx)
     }
 
     fn has_room(&self, cx: &Context) -> bool {

@@ -11,6 +11,7 @@ use crate::backup::format::Milestone;
 use crate::error::{Error, Result};
 use crate::feed::Position;
 use harbor_core::feed::{FeedPage, FeedRefusal};
+use scopeguard::ScopeGuard;
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -259,11 +260,12 @@ fn cannot_change(dir: &Path) -> impl FnOnce(std::io::Error) -> Error + use<> {
     Error::io(format!("cannot change {}", dir.display()))
 }
 
-fn lock(dir: &Path) -> Result<File> {
+fn lock(dir: &Path) -> Result<ScopeGuard<File, fn(File)>> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).and_then(|()| File::open(dir));
     let lock = made.map_err(Error::io(format!("cannot make the directory {}", dir.display())))?;
     match lock.try_lock() {
-        Ok(()) => Ok(lock),
+        // Closing it is not enough while a child that another thread has forked holds a copy.
+        Ok(()) => Ok(scopeguard::guard(lock, |lock| _ = lock.unlock())),
         Err(fs::TryLockError::WouldBlock) => {
             Err(Archive::open(dir)?.unusable("another backup is writing it"))
         }
