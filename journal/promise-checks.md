@@ -1853,7 +1853,7 @@ Each read one group of fixes, and tried it on real processes. They used optimize
 | Tables, messages and the Redis port | 7 | 3 | No message lost or doubled through 44 faults; ten builders killed |
 | Room on disk | 3 | 3 | On ext4 with 154 MiB free and 40 MiB of data, 1,815 MiB of overwrites and 28 restarts stopped no node. But only 0.02 MiB were free at the worst |
 | The late fixes to tables, the feed, archives and the Redis port | 3 | 2 | 134,700 commits as 60 readers saw them through kills and pauses; 64 senders that closed at once |
-| The late fixes to the core | 1 | 0 | No loss or wrong answer was reported |
+| The late fixes to the core | 1 | 0 | 15 recorded runs with 152,147 commits and 177 faults; a sixteenth went unchecked, since its harness failed |
 
 Of these 28, all are mended but [4027](bugs/4027-preferred-nodes-never-give-way.md), [4139](bugs/4139-respelled-value-is-not-found.md) and [4140](bugs/4140-older-programs-undo-a-rebuild.md). More than half came from the fixes themselves.
 Most new tests of the fixes to imports, archives, tables, the feed and the Redis port were not run against the old code. The scripts that first showed those bugs were.
